@@ -113,10 +113,13 @@ def attempt(routine: Routine, large: bool, call: str) -> Iterator[str]:
         yield from (f"  {check}" for check in pointer_check(routine, parameter))
     if "tells_form" in routine.marks:
         yield f"  api::large_count_form = {str(large).lower()};"
+    may_end_loans = any(each.kind in ("Request", "Win") for each in routine.parameters)
+    if may_end_loans:
+        yield "  port::python::caller = __builtin_return_address(0);"
     yield f"  {call}"
     if lends_buffers(routine):
         yield "  keep_buffers(request);"
-    elif any(each.kind in ("Request", "Win") for each in routine.parameters):
+    elif may_end_loans:
         yield "  port::python::let_go_of_ended();"
     yield "  return MPI_SUCCESS;"
     if routine.marks.keys() & {"collective", "joint"}:

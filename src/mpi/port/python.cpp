@@ -31,6 +31,17 @@ bool left_exception = false;
 // Python keeps an uncaught exception there, but not that of sys.exit.
 void look_for_exception() { left_exception = PySys_GetObject("last_value") != nullptr; }
 
+// Until then, what is kept there is one that a console or a test runner has caught.
+bool has_script_ended() {
+  void* builtins = PyDict_GetItemString(PyImport_GetModuleDict(), "builtins");
+  void* is_alive = PyObject_CallMethod(builtins, "eval", "s{}",
+                                       "__import__('threading').main_thread().is_alive()");
+  const bool has_ended = is_alive == nullptr || PyLong_AsSize_t(is_alive) == 0;
+  Py_DecRef(is_alive);
+  PyErr_Clear();
+  return has_ended;
+}
+
 // A PyMethodDef of the stable ABI.
 struct Method {
   void* callable() { return PyCFunction_NewEx(this, nullptr, nullptr); }
@@ -82,7 +93,7 @@ bool has_left_exception() {
   if (is_running()) {
     const Callout callout;
     const Gil gil;
-    look_for_exception();
+    if (has_script_ended()) look_for_exception();
   }
   return left_exception;
 }

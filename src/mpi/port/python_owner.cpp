@@ -1,7 +1,11 @@
 #include "mpi/port/python_owner.hpp"
 
+#include <dlfcn.h>
+
 #include <array>
 #include <atomic>
+#include <cstring>
+#include <unordered_map>
 #include <utility>
 
 #include "mpi/port/python.hpp"
@@ -42,6 +46,11 @@ Object result_of(void* call) {
   return Object(call);
 }
 
+Owner own(void* call) {
+  Object result = result_of(call);
+  return result ? Owner(new Reference{result.release()}) : nullptr;
+}
+
 // Null until the script has imported mpi4py. The GIL guards these.
 void* mpi4py = nullptr;
 void* collector = nullptr;
@@ -58,7 +67,10 @@ std::uintptr_t distance(const void* from, const void* to) {
 }
 
 // Keeps searches short in a script that has turned the collector off. It frees nothing.
+// One that is on would then never run, since this resets its count.
 void make_all_old() {
+  const Object is_on = result_of(PyObject_CallMethod(collector, "isenabled", nullptr));
+  if (!is_on || PyLong_AsSize_t(is_on.get()) != 0) return;
   for (const char* step : {"freeze", "unfreeze"})
     result_of(PyObject_CallMethod(collector, step, nullptr));
 }
@@ -106,9 +118,29 @@ bool has_buffer_at(void* object, const void* address, int levels = 2) {
   return false;
 }
 
+Dl_info file_at(const void* address) {
+  Dl_info file{};
+  return dladdr(address, &file) != 0 ? file : Dl_info{.dli_fname = ""};
+}
+
+// A profiler that stands in front of the library hides its callers. The library's lock guards this.
+bool may_be_called_by_mpi4py() {
+  static auto& known = *new std::unordered_map<const void*, bool>;
+  const void* const place = caller;
+  if (const auto found = known.find(place); found != known.end()) return found->second;
+  const bool may_be = call_out([place] {  // a thread in dlopen may be waiting for that lock
+    const Dl_info file = file_at(place);
+    return std::strstr(file.dli_fname, "mpi4py/MPI.") != nullptr ||
+           (file.dli_fbase != nullptr &&
+            file.dli_fbase == file_at(dlsym(RTLD_DEFAULT, "MPI_Irecv")).dli_fbase);
+  });
+  return known[place] = may_be;
+}
+
 template <class Search>
 Owner in_interpreter(Search search) {
-  if (!is_running() || PyGILState_GetThisThreadState() == nullptr) return nullptr;
+  if (!is_running() || PyGILState_GetThisThreadState() == nullptr || !may_be_called_by_mpi4py())
+    return nullptr;
   const Callout callout;
   const Gil gil;
   drop_ended(nullptr);  // only the main thread runs pending calls, and it may be waiting
@@ -141,11 +173,18 @@ Owner owner_of(const void* handle, Class kind) {
         result_of(PyObject_GetAttrString(mpi4py, kNames[static_cast<std::size_t>(kind)]));
     // A window may be of the script's own subclass.
     if (!type || (kind != Class::kWindow && !may_follow_header(handle, type.get()))) return nullptr;
-    return newest_that([&](void* object) {
+    Owner owner = newest_that([&](void* object) {
       return distance(object, handle) <= kLongestHeader &&
              PyObject_IsInstance(object, type.get()) == 1;
     });
+    if (!owner || kind != Class::kPersistentRequest) return owner;
+    return own(PyWeakref_NewRef(owner->object, nullptr));
   });
+}
+
+Owner owner_behind(const Owner& weak) {
+  return in_interpreter(
+      [&] { return own(PyObject_CallMethod(weak->object, "__call__", nullptr)); });
 }
 
 Owner owner_of_fetch(const void* result) {

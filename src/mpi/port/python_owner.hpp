@@ -9,6 +9,10 @@
 
 namespace tidelock::mpi::port::python {
 
+// Where this thread's last call on a request or a window came from. Only mpi4py's calls may take
+// the interpreter's lock, since compiled code does not expect to wait for it.
+[[gnu::tls_model("initial-exec")]] inline thread_local const void* caller = nullptr;
+
 struct Reference;
 // Needs no lock. The interpreter lets go of the object soon afterwards.
 struct LetGo {
@@ -28,8 +32,10 @@ inline void let_go_of_ended() {
 enum class Class : std::uint8_t { kRequest, kPersistentRequest, kWindow };
 
 // The object that contains `handle`, or null if the caller is not mpi4py.
-// Other threads may enter the library meanwhile.
+// Other threads may enter the library meanwhile. For a persistent request, this is a weak
+// reference.
 Owner owner_of(const void* handle, Class kind);
+Owner owner_behind(const Owner& weak);
 // The same for the object that has the arguments of a one-sided call, until the call returns.
 Owner owner_of_fetch(const void* result);
 
