@@ -7,7 +7,8 @@
 | A solver's thread deadlocked in `MPI_Irecv`, or ran 20 times slower | The search for a buffer's owner took the GIL before it knew who called | The entry notes its return address. Only a call from mpi4py's module, or from a profiler in front of the library, searches | `python_extension` with `mutex` and `busy` |
 | 200 gets from compiled code took 15 s | Each searched the whole heap in vain | The same | `python_extension gets` |
 | With a raised threshold, cycles were never collected | `gc.freeze` reset the collector's count | It is used only while the collector is off | `python_gc_threshold` |
-| Idle persistent requests that a script dropped kept 300 MiB | The library held them until `MPI_Request_free` | It holds a weak reference, and a strong one from each start to its end | `python_dropped_persistent` |
+
+The tester also found that persistent requests which a script drops without `Free` keep their buffers. A weak reference between starts cured that, and was undone: a handle from `py2f` can start such a request again, and `kept.py` showed it. The standard asks for `Free`, so that is an upgrade step.
 
 **What remains.** Behind a preloaded profiler, compiled code's calls still take the GIL.
 

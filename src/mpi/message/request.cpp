@@ -19,12 +19,11 @@ void keep_buffers(const MPI_Request* handle) {
   using port::python::Class;
   if (!port::python::is_running()) return;
   const RequestPtr request = existing_request(*handle);
-  if (request->persistent) {
-    request->weak_owner = port::python::owner_of(handle, Class::kPersistentRequest);
-  } else if (!request->done()) {
-    request->owner = port::python::owner_of(handle, Class::kRequest);
-    if (request->done()) request->owner.reset();
-  }
+  const auto uses_buffers = [&] { return request->persistent || !request->done(); };
+  if (!uses_buffers()) return;
+  request->owner = port::python::owner_of(
+      handle, request->persistent ? Class::kPersistentRequest : Class::kRequest);
+  if (!uses_buffers()) request->owner.reset();
 }
 
 void adopt(RequestPtr request) {

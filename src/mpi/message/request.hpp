@@ -30,7 +30,7 @@ class Request {
   // After either of these the operation must never touch the program's buffers again.
   void complete() {
     done_ = true;
-    owner.reset();
+    if (owner && !persistent) owner.reset();
   }
   void fail(Error error);  // the first error stands
   // Makes it a fresh, unfinished operation.
@@ -83,8 +83,7 @@ class Request {
   bool persistent = false;
   bool active = true;
   std::shared_ptr<message::FinalizeProbe> probe_of_tests;
-  port::python::Owner owner;       // of its buffers, for as long as it may use them
-  port::python::Owner weak_owner;  // if it is persistent
+  port::python::Owner owner;  // of its buffers, for as long as it may use them
 
   // Counts failed requests, so that a wait on many need not look at each in turn.
   static inline std::uint64_t failures = 0;

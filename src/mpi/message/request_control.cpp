@@ -53,7 +53,6 @@ void Startall(int count, MPI_Request* handles) {
     on_behalf_of(request, [&] {
       if (!request.persistent) throw Error(MPI_ERR_REQUEST, "the request is not persistent");
       if (request.active) throw Error(MPI_ERR_REQUEST, "the request is already active");
-      if (request.weak_owner) request.owner = port::python::owner_behind(request.weak_owner);
       request.reset();
       request.probe_of_tests.reset();
       request.restart();

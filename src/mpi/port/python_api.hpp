@@ -36,7 +36,6 @@ TIDELOCK_FROM_PYTHON void* PyObject_Type(void* object);
 TIDELOCK_FROM_PYTHON int PyRun_SimpleStringFlags(const char* text, void* flags);
 TIDELOCK_FROM_PYTHON void* PySys_GetObject(const char* name);
 TIDELOCK_FROM_PYTHON int PyUnicode_CompareWithASCIIString(void* text, const char* other);
-TIDELOCK_FROM_PYTHON void* PyWeakref_NewRef(void* object, void* callback);
 }
 // NOLINTEND(readability-identifier-naming)
 

@@ -46,11 +46,6 @@ Object result_of(void* call) {
   return Object(call);
 }
 
-Owner own(void* call) {
-  Object result = result_of(call);
-  return result ? Owner(new Reference{result.release()}) : nullptr;
-}
-
 // Null until the script has imported mpi4py. The GIL guards these.
 void* mpi4py = nullptr;
 void* collector = nullptr;
@@ -173,18 +168,11 @@ Owner owner_of(const void* handle, Class kind) {
         result_of(PyObject_GetAttrString(mpi4py, kNames[static_cast<std::size_t>(kind)]));
     // A window may be of the script's own subclass.
     if (!type || (kind != Class::kWindow && !may_follow_header(handle, type.get()))) return nullptr;
-    Owner owner = newest_that([&](void* object) {
+    return newest_that([&](void* object) {
       return distance(object, handle) <= kLongestHeader &&
              PyObject_IsInstance(object, type.get()) == 1;
     });
-    if (!owner || kind != Class::kPersistentRequest) return owner;
-    return own(PyWeakref_NewRef(owner->object, nullptr));
   });
-}
-
-Owner owner_behind(const Owner& weak) {
-  return in_interpreter(
-      [&] { return own(PyObject_CallMethod(weak->object, "__call__", nullptr)); });
 }
 
 Owner owner_of_fetch(const void* result) {

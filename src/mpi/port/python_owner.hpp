@@ -32,10 +32,8 @@ inline void let_go_of_ended() {
 enum class Class : std::uint8_t { kRequest, kPersistentRequest, kWindow };
 
 // The object that contains `handle`, or null if the caller is not mpi4py.
-// Other threads may enter the library meanwhile. For a persistent request, this is a weak
-// reference.
+// Other threads may enter the library meanwhile.
 Owner owner_of(const void* handle, Class kind);
-Owner owner_behind(const Owner& weak);
 // The same for the object that has the arguments of a one-sided call, until the call returns.
 Owner owner_of_fetch(const void* result);
 
