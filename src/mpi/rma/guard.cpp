@@ -58,12 +58,12 @@ bool find_sequence_area() {
 // must follow the signature. A thread that has changed cores says so before it checks the gate, so
 // the engine, which fences the gate before it looks, visits the right core.
 //
-// Somebody else finishes a delegated write, and must know whether the last store was made. So the
-// very next instruction confirms it, and the Stage has the thread's place at that one.
+// The very next instruction confirms a store, since the owner may overwrite the only other sign of
+// it. Somebody else finishes a delegated write, so there the Stage also has the thread's place.
 static_assert(wire::Gate::kWanted == 1 && offsetof(wire::Stage, core) == 0);
-#define TIDELOCK_NAME_SEQUENCE                                                      \
-  ".if %c[confirms]\n leaq 2f(%%rip), %%rax\n movq %%rax, %c[at_after](%[stage])\n" \
-  "movq %%rsp, %c[at_stack](%[stage])\n .endif\n"                                   \
+#define TIDELOCK_NAME_SEQUENCE                                                       \
+  ".if %c[delegated]\n leaq 2f(%%rip), %%rax\n movq %%rax, %c[at_after](%[stage])\n" \
+  "movq %%rsp, %c[at_stack](%[stage])\n .endif\n"                                    \
   "leaq 3b(%%rip), %%rax\n movq %%rax, 8(%[area])\n"
 #define TIDELOCK_CHECK                                                                  \
   "movl 4(%[area]), %%eax\n cmpl %%eax, (%[stage])\n je 5f\n xchgl %%eax, (%[stage])\n" \
@@ -88,12 +88,12 @@ static_assert(wire::Gate::kWanted == 1 && offsetof(wire::Stage, core) == 0);
                 ", (%[staged])\n" TIDELOCK_BEGIN_SEQUENCE                                        \
                 "movq %[progress], %c[at_progress](%[stage])\n" store                            \
                 ", (%[to])\n"                                                                    \
-                "2: .if %c[confirms]\n movq %[confirmed], %c[at_progress](%[stage])\n .endif\n"  \
+                "2: movq %[confirmed], %c[at_progress](%[stage])\n"                              \
            :                                                                                     \
            : [area] "r"(area_), [stage] "r"(&stage_), [word] "m"(word_), [permit] "rm"(permit_), \
              [progress] "r"(progress), [from] "r"(from), [to] "r"(to),                           \
              [staged] "r"(&stage_.values[progress_ >> kPlaceShift]), [loops] "i"(Loops ? 1 : 0), \
-             [confirms] "i"(Confirms ? 1 : 0), [confirmed] "re"(Confirms ? made : 0),            \
+             [delegated] "i"(IsDelegated ? 1 : 0), [confirmed] "re"(made),                       \
              [at_progress] "i"(offsetof(wire::Stage, progress)),                                 \
              [at_after] "i"(offsetof(wire::Stage, after_store)),                                 \
              [at_stack] "i"(offsetof(wire::Stage, stack))                                        \
@@ -112,7 +112,7 @@ using Progress = wire::Stage::Progress;
 }
 
 // The stores of one piece.
-template <bool Confirms>
+template <bool IsDelegated>
 class Writer {
  public:
   Writer(const std::atomic<std::uint64_t>& word, std::uint64_t permit,
@@ -171,8 +171,8 @@ class Writer {
 
 // Each step is stored while the cache lines of the next are on their way. Columns of words are
 // common, and take turns at the two, so that neither waits.
-template <int Widest, bool Confirms>
-[[gnu::always_inline]] inline bool scatter_by(Writer<Confirms> writer, std::byte* base,
+template <int Widest, bool IsDelegated>
+[[gnu::always_inline]] inline bool scatter_by(Writer<IsDelegated> writer, std::byte* base,
                                               std::span<const Run> runs, Source source,
                                               std::int64_t element) {
   Steps steps(runs);
@@ -213,8 +213,8 @@ bool has_pair_across_pages(const std::byte* to, std::int64_t length) {
   return false;
 }
 
-template <bool Confirms>
-[[gnu::always_inline]] inline bool store_pairs(Writer<Confirms>& writer, std::byte* to,
+template <bool IsDelegated>
+[[gnu::always_inline]] inline bool store_pairs(Writer<IsDelegated>& writer, std::byte* to,
                                                const std::byte* from, std::int64_t length) {
   for (std::int64_t at = 0; at < length; at += kPairBytes) {
     std::array<std::byte, kPairRegisterBytes> pair{};
@@ -226,8 +226,8 @@ template <bool Confirms>
 
 // Stores widen until the offset is a multiple of every element's size. Each starts at a multiple of
 // its own width, so no element that lies within the block reaches across its ends.
-template <int Widest, bool Confirms>
-[[gnu::always_inline]] inline bool store_mixed(Writer<Confirms>& writer, std::byte* base,
+template <int Widest, bool IsDelegated>
+[[gnu::always_inline]] inline bool store_mixed(Writer<IsDelegated>& writer, std::byte* base,
                                                Stretch block, const std::byte* from) {
   const auto lead = [&](auto width) __attribute__((always_inline)) {
     if ((block.begin & width) == 0 || block.end - block.begin < width) return true;
@@ -241,8 +241,8 @@ template <int Widest, bool Confirms>
 }
 
 // For elements that are mixed or pairs.
-template <int Widest, bool Confirms>
-[[gnu::noinline]] bool scatter_uneven(Writer<Confirms> writer, std::byte* base,
+template <int Widest, bool IsDelegated>
+[[gnu::noinline]] bool scatter_uneven(Writer<IsDelegated> writer, std::byte* base,
                                       std::span<const Run> runs, Source source,
                                       std::int64_t element) {
   const std::byte* packed = source.start;
@@ -263,8 +263,8 @@ template <int Widest, bool Confirms>
   return stored;
 }
 
-template <int Widest, bool Confirms>
-[[gnu::always_inline]] inline bool scatter_any(Writer<Confirms> writer, std::byte* base,
+template <int Widest, bool IsDelegated>
+[[gnu::always_inline]] inline bool scatter_any(Writer<IsDelegated> writer, std::byte* base,
                                                std::span<const Run> runs, Source source,
                                                std::int64_t element) {
   return element == kPairBytes || element == kMixedElements
