@@ -10,6 +10,8 @@
 
 The first test passed without the fix. `MPI_Init` removes variables, so the new stack was shorter.
 
-**Cost.** None; the engine reads `/proc` less.
+**A regression,** which a tester (a model) found. A second thread that holds the sign and calls `exec` takes the first one's number before the kernel looks at its mutexes, so nothing is marked. The engine now reads the page whenever the first thread does not hold the sign.
 
-**Test.** `epochs/exec_in_place`.
+**Cost.** For a rank that another thread initialized, the engine reads that page each second, and may wait while the rank forks.
+
+**Tests.** `epochs/exec_in_place` and `epochs/exec_by_mpi_thread`.

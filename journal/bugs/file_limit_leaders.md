@@ -10,6 +10,8 @@
 
 **What remains.** Room that a process outside the window holds, or a dead one, is out of reach, and so is a stretch that two ranks hold in parts. A list in the machine's shared page would have to stay whole when a rank dies while changing it.
 
+A tester (a model) showed that this takes only a plain ensemble: with 1 GiB, 30 of 40 members were done that each made and freed a window of 16 MiB. `windows/members_freed_windows` is expected to fail. The engine could keep the list, since it now hears of each block; that was not tried.
+
 **Cost.** Two more collectives, only where the call would have failed.
 
 **Test.** `cases/epochs/file_limit_leaders`.

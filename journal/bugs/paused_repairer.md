@@ -14,6 +14,9 @@
 | Send `Repair` first, and keep it at the target until a `Confirm` | More state, and another thread's flush could confirm it |
 | **Put the reports into the `Confirm`** | Chosen |
 
+**What no runtime can do.** A tester (a model) cut the repairer off just after its flush had arrived. The call succeeded, and the next holder still found the report, with the repair in doubt. Before, the same reports came with `MPIX_ERR_UNREACHABLE`.
+We kept the success. The caller cannot tell that run from one in which its `Confirm` arrived and only the answer was lost, and an error in that one is this bug again. `epochs/repair_unheard` is in `open/limits.txt`.
+
 **Cost.** Each `Confirm` is 8 bytes longer.
 
 **Tests.** `epochs/paused_repairer`, and `ServerTest.ARepairThatCountsDuringARevocationAlsoRetiresItsReport`. The simulator's ranks repair in the new way.

@@ -31,12 +31,15 @@ class LifeSign {
   void withdraw() { is_withdrawn_ = true; }
 
   // The thread that held it has ended, though others may live on.
-  bool has_gone() const {
-    return (__atomic_load_n(&mutex_.__data.__lock, __ATOMIC_SEQ_CST) & FUTEX_OWNER_DIED) != 0 &&
-           !is_withdrawn_;
+  bool has_gone() const { return (word() & FUTEX_OWNER_DIED) != 0 && !is_withdrawn_; }
+  // An exec marks it too, unless the holder itself calls that and is not the first thread.
+  bool may_hide_exec_of(pid_t process) const {
+    return (word() & FUTEX_TID_MASK) != process && !is_withdrawn_;
   }
 
  private:
+  int word() const { return __atomic_load_n(&mutex_.__data.__lock, __ATOMIC_SEQ_CST); }
+
   pthread_mutex_t mutex_;
   std::atomic<bool> is_withdrawn_;
 };

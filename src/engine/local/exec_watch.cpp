@@ -6,7 +6,7 @@
 
 namespace tidelock::engine {
 
-// Reading the mark may wait while the rank maps memory or forks, so its life sign must go first.
+// Reading the mark may wait while the rank maps memory or forks, so its life sign is asked first.
 RankPort* ExecWatch::tick(std::span<const Ports::Slot> slots) {
   constexpr std::size_t kLeastRound = 50;  // in ticks, so that an idle machine stays idle
   const std::size_t index = ticks_++ % std::max(slots.size(), kLeastRound);
@@ -14,7 +14,7 @@ RankPort* ExecWatch::tick(std::span<const Ports::Slot> slots) {
   RankPort& rank = *slots[index].port;
   const pid_t pid = rank.pid;
   const std::uint64_t mark = rank.mark;
-  if (pid == 0 || mark == 0 || rank.is_closed() || !rank.has_lost_life_sign()) return nullptr;
+  if (pid == 0 || mark == 0 || rank.is_closed() || !rank.may_have_called_exec()) return nullptr;
   std::byte byte{};
   const iovec here{&byte, 1};
   const iovec there{byte_at(nullptr, static_cast<std::int64_t>(mark)), 1};

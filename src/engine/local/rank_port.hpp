@@ -29,8 +29,8 @@ class RankPort final : public protocol::Outbox {
   bool is_waiting() const { return closed_ || mailbox_->waiters.load() != 0; }
   bool is_closed() const { return closed_; }
   bool has_forked_with_shared() const { return mailbox_->has_forked_with_shared; }
-  bool has_lost_life_sign() const { return mailbox_->life_sign.has_gone(); }  // as an exec makes it
-  bool is_dying() override { return has_lost_life_sign() && confirm_death(); }
+  bool may_have_called_exec() const { return mailbox_->life_sign.may_hide_exec_of(pid); }
+  bool is_dying() override { return mailbox_->life_sign.has_gone() && confirm_death(); }
   void stop_watching() { mailbox_->life_sign.withdraw(); }  // once the rank is fenced off
   std::uint64_t own_bytes() const { return mailbox_->own_bytes.load(); }
   bool has_backlog() const { return mailbox_->backlog.load() != 0; }
