@@ -61,7 +61,7 @@ int main(int argc, char** argv) {
     tell("returned");
   } else {
     await("look");
-    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win) && MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win);
+    if (MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win)) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win);
     int again = undo(win), succeeded = !access("succeeded", F_OK);
     MPIX_Win_repaired(win, 0);
     printf("RESULT name=repair_unheard ok=%d succeeded=%d found_again=%d counter=%ld\n",
