@@ -86,6 +86,7 @@ class Loop final : public Engine, Machine::Host {
   void note_leftovers(Rank rank) override { machine_.note_leftovers(rank); }
   void rank_ended(Rank rank, int wait_status) override;
   bool rank_finalized(Rank rank) const override { return machine_.rank_finalized(rank); }
+  bool rank_has_left(Rank rank) override { return machine_.rank_has_left(rank); }
   void close_slots() override { machine_.close_slots(); }
   void abort_job(const Verdict& verdict) override { machine_.abort_job(verdict); }
   void abort_world(WorldId id, const Verdict& verdict) override {

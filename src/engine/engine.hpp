@@ -50,6 +50,8 @@ class Engine {
   virtual void note_leftovers(Rank rank) = 0;
   virtual void rank_ended(Rank rank, int wait_status) = 0;
   virtual bool rank_finalized(Rank rank) const = 0;
+  // Of a rank whose program has ended: whether MPI_Finalize had returned in it.
+  virtual bool rank_has_left(Rank rank) = 0;
 
   // The machine is about to be ended, so no new rank should start here.
   virtual void close_slots() = 0;

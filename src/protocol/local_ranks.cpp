@@ -128,6 +128,7 @@ void Machine::note(LocalRank& rank, wire::Milestone milestone) {
                : milestone == wire::Milestone::kWindowHandler ? progress.window_handler
                : milestone == wire::Milestone::kCommunicates  ? progress.communicates
                : milestone == wire::Milestone::kNoticed       ? rank.noticed
+               : milestone == wire::Milestone::kLeft          ? rank.has_left
                                                               : rank.finalized;
   if (!std::exchange(flag, true)) {
     announce_if_survivor(rank);
@@ -142,11 +143,19 @@ void Machine::announce_if_survivor(const LocalRank& rank) {
   membership_.announce_survivor(directory_.world_of(rank.rank));
 }
 
-bool Machine::rank_finalized(Rank rank) const {
+bool Machine::has_reached(Rank rank, bool LocalRank::*milestone) const {
   const auto world = worlds_.find(directory_.world_of(rank));
   if (world == worlds_.end()) return false;
   const std::vector<LocalRank>& ranks = world->second.ranks;
-  return std::ranges::lower_bound(ranks, rank, {}, &LocalRank::rank)->finalized;
+  return (*std::ranges::lower_bound(ranks, rank, {}, &LocalRank::rank)).*milestone;
+}
+
+// Its last note may be unread.
+bool Machine::rank_has_left(Rank rank) {
+  if (!rank_finalized(rank)) return false;
+  if (!local(rank).ended) data_.outboxes().drain(turn_, rank, data::Reach::kEverything);
+  run_errands();
+  return has_reached(rank, &LocalRank::has_left);
 }
 
 void Machine::rank_stopped(Rank rank) {
@@ -185,7 +194,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
     host_.rank_failed({rank, wait_status});
   // Ranks of other worlds may still be waiting for it.
   const bool is_missed = WIFSIGNALED(wait_status) && directory_.worlds() > 1;
-  if (!ended.finalized || !world.all_finalized || is_missed) {
+  if (!ended.has_left || !world.all_finalized || is_missed) {
     data_.origins().tell_targets(turn_, rank, Condition::kFailed);
     data_.flush(turn_);
     unannounced_.push_back({{rank, wait_status, ended.finalized}, running()});

@@ -101,7 +101,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void rank_continued(Rank rank);
   void note_leftovers(Rank rank) { world_of(rank).progress.leftovers = true; }
   void rank_ended(Rank rank, int wait_status);
-  bool rank_finalized(Rank rank) const;
+  bool rank_finalized(Rank rank) const { return has_reached(rank, &LocalRank::finalized); }
+  bool rank_has_left(Rank rank);
   void abort_job(const Verdict& verdict);
   void start_world(const WorldStart& start);
   void request_world(const WorldRequest& request);
@@ -154,6 +155,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
     bool attached = false;
     bool noticed = false;
     bool finalized = false;
+    bool has_left = false;  // MPI_Finalize
     bool finalized_announced = false;
     bool ended = false;
     bool dismissed = false;       // with its attempt, so its end is no news
@@ -277,6 +279,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void announce_lost_lock(const LockEvent& event);
   void repeat_pauses(MachineId to);
   void announce_finalized();
+  bool has_reached(Rank rank, bool LocalRank::*milestone) const;
   void rank_news(const wire::RankNews& news) override;
   void follow_topic(Rank rank, const wire::Follow& follow);
   void tell_finalized();

@@ -66,7 +66,8 @@ enum class Milestone : std::uint64_t {
   kNoticed,
   kFinalized,
   kWindowHandler,
-  kCommunicates
+  kCommunicates,
+  kLeft  // MPI_Finalize is about to return
 };
 
 struct Note {

@@ -87,6 +87,7 @@ bool LaterRank::is_lost(Rank other) const {
 // start.
 void LaterRank::act() {
   const bool is_odd_one = rank == own_.end - 1;
+  if (released_) post(wire::Note{wire::Milestone::kLeft});
   if (released_) return end_process(is_odd_one && script_.ending == Ending::kExitCode ? 3 << 8 : 0);
   if (finalizing_) return;
   if (saver) saver->act();

@@ -228,6 +228,7 @@ void ModelRank::finalize() {
 
 void ModelRank::exit() {
   if (all_finalized_) simulation_.outcome.finalize_returned(rank);
+  if (all_finalized_) post(rank, wire::Note{wire::Milestone::kLeft});
   end_process(0);
 }
 

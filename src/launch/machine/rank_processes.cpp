@@ -184,7 +184,7 @@ void RankProcesses::conclude(Process& process, int wait_status) {
   // Failure is final, so a rank must not outlive its wrapper.
   if (process.inner_running) kill(process.inner, SIGKILL);
   forget_inner(process);
-  if (process.inner != 0 && !engine_->rank_finalized(process.rank)) {
+  if (process.inner != 0 && !engine_->rank_has_left(process.rank)) {
     wait_status = wait_status_of(process.inner_watch)
                       .value_or(process.wait_status.value_or(unwrap(wait_status)));
   } else if (process.inner != 0 && is_ensemble_) {
@@ -298,7 +298,7 @@ void RankProcesses::tick(Time now) {
     if (process.ended_at && now - *process.ended_at >= kWrapperGrace) {
       process.ended_at.reset();
       // After MPI_Finalize the wrapper may have work of its own, which the job waits for.
-      if (engine_->rank_finalized(rank)) continue;
+      if (engine_->rank_has_left(rank)) continue;
       if (!process.wait_status) process.wait_status = wait_status_of(process.inner_watch);
       process.status_guessed = !process.wait_status && !process.ended;
       set_ended(process, process.wait_status.value_or(W_EXITCODE(0, SIGKILL)));

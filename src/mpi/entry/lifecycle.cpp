@@ -190,6 +190,7 @@ void Finalize() {
   port::finalize();
   message::connections::await_partings();
   if (is_connected) leave_callers();
+  port::note_left();
   phase = Phase::kFinalized;
 }
 

@@ -248,4 +248,6 @@ void finalize() {
   wait_until([] { return all_finalized || expelled(); }, undescribed);
 }
 
+void note_left() { tell_engine(wire::Note{wire::Milestone::kLeft}); }
+
 }  // namespace tidelock::mpi::port

@@ -16,6 +16,8 @@ namespace tidelock::mpi::port {
 void attach();
 // Says that this rank has finalized, and makes progress until every rank has finalized or failed.
 void finalize();
+// Says that no rank awaits anything more from this one, so that its end is no news to them.
+void note_left();
 // Ends the whole job. The launcher prints `reason` and exits with `status`. If this only follows
 // another rank's death, the status is that death's.
 [[noreturn]] void abort_job(int status, std::string_view reason, bool follows_death);
