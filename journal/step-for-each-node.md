@@ -52,7 +52,7 @@ Slurm's variables describe the allocation as it began. The job's record, which w
 | Call each node's `slurmd` first | Right, since `srun` must reach that port. But I expect an error in every node's log at every start |
 | Call the engine's port, and `slurmd` only where that is silent for 0.3 s | Chosen, and the only one built. A firewall costs the 0.3 s, and a dead node up to 8 s more |
 
-A node that answers but has no `slurmd` yet, in the middle of a reboot, still fails the start.
+A node that answers but has no `slurmd` yet, in the middle of a reboot, failed the start [until every `slurmd` was called](bugs/booting_node.md).
 
 `SLURM_OOM_KILL_STEP=0` is from reading alone, since 22.05 has no such setting. A step of one node has `SLURM_STEP_NUM_TASKS=1`, so a rank can now run an MPI program of its own.
 

@@ -246,16 +246,13 @@ std::string NodeFinder::names() const {
   return list_names(names);
 }
 
-// Only slurmd's port is sure to be open to this host. But slurmd logs an error for a call that says
-// nothing, so it is spared wherever another port shows that the node is there.
+// A node that is halfway through a reboot answers at other ports before it has its slurmd.
 void drop_silent(std::vector<HostEntry>& nodes) {
   if (nodes.size() == 1) return;
   std::map<std::string, std::uint16_t> ports;
-  for (const HostEntry& node : nodes) ports[node.name] = kDefaultPort;
-  const Strings suspects = silent_at(ports, nodes, 300ms);
-  if (suspects.empty()) return;
-  ports.clear();
-  const std::string list = formatted("{}", fmt::join(suspects, ","));
+  Strings names(nodes.size());
+  std::ranges::transform(nodes, names.begin(), &HostEntry::name);
+  const std::string list = formatted("{}", fmt::join(names, ","));
   for (const std::string& line :
        lines_from({"sinfo", "-ahN", "-O", "NodeList:256,Port", "-n", list})) {
     if (const Strings words = split(line, " "); words.size() == 2)

@@ -1,4 +1,4 @@
-// Whether hosts are on the network.
+// Whether servers are there, asked without their noticing.
 #pragma once
 
 #include <vector>
@@ -8,8 +8,7 @@
 
 namespace tidelock::launch {
 
-// Calls them all at once, and returns the index of each that has neither accepted nor refused
-// within `patience`.
+// Calls them all at once, and returns the index of each that takes no call within `patience`.
 std::vector<std::size_t> find_silent(const std::vector<Address>& addresses, Time patience);
 
 }  // namespace tidelock::launch
