@@ -49,14 +49,18 @@ std::string proc_folder(pid_t process) {
   return formatted("/proc/{}", process);
 }
 
+pid_t id_in(const std::string& folder) {
+  if (depth() > 0) return number_at(depth(), folder + "/status");
+  return static_cast<pid_t>(std::strtol(&folder[folder.rfind('/') + 1], nullptr, 10));
+}
+
 std::vector<ThreadEntry> threads_of(pid_t process) {
   const std::string tasks = proc_folder(process) + "/task/";
   std::vector<ThreadEntry> threads;
   const std::unique_ptr<DIR, int (*)(DIR*)> list(opendir(tasks.c_str()), closedir);
   while (const dirent* entry = list ? readdir(list.get()) : nullptr) {
-    ThreadEntry thread{static_cast<pid_t>(std::strtol(entry->d_name, nullptr, 10)),
-                       tasks + entry->d_name};
-    if (thread.id != 0 && depth() > 0) thread.id = number_at(depth(), thread.folder + "/status");
+    if (entry->d_name[0] == '.') continue;
+    ThreadEntry thread{id_in(tasks + entry->d_name), tasks + entry->d_name};
     if (thread.id > 0) threads.push_back(std::move(thread));
   }
   return threads;

@@ -11,6 +11,8 @@ namespace tidelock {
 
 // One that does not exist, if the process is gone.
 std::string proc_folder(pid_t process);
+// The reverse, for a process or thread that /proc shows in `folder`. 0 if it is gone.
+pid_t id_in(const std::string& folder);
 
 struct ThreadEntry {
   pid_t id = 0;

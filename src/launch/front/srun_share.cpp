@@ -7,6 +7,7 @@
 #include "base/affinity.hpp"
 #include "base/descriptor_passing.hpp"
 #include "base/local_socket.hpp"
+#include "launch/folder/folder_claim.hpp"
 #include "launch/front/launcher.hpp"
 #include "launch/plan/srun_plan.hpp"
 #include "launch/system/deadline.hpp"
@@ -77,7 +78,7 @@ int serve_srun_task() {
     block_signals({SIGUSR1, SIGUSR2, SIGPIPE});
     Fd task(checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
     dup2(open_null().get(), STDIN_FILENO);
-    SrunPlan own = agree_on_plan(*pid);
+    SrunPlan own = agree_on_plan(*pid, begin_folder_claim);
     if (!own.plan) {
       hand_over(own, task.get());
       return 0;

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/proc.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process_state.hpp"
 #include "launch/system/text.hpp"
@@ -23,8 +24,9 @@ std::vector<pid_t> own_children() {
     const Fd list(open((thread.path() / "children").c_str(), O_RDONLY | O_CLOEXEC));
     if (!list && (errno == ENOENT || errno == ESRCH)) continue;  // the thread has ended
     const std::string text = read_to_end(checked(list.get(), "cannot list processes"));
-    for (const std::string& child : split(text, " ")) children.push_back(std::stoi(child));
+    for (const std::string& child : split(text, " ")) children.push_back(id_in("/proc/" + child));
   }
+  std::erase(children, 0);
   return children;
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/format.hpp"
 #include "base/local_socket.hpp"
+#include "base/proc.hpp"
 #include "launch/link/json.hpp"
 #include "launch/link/pmi.hpp"
 #include "launch/plan/ip_version.hpp"
@@ -47,7 +48,7 @@ CommandLine read_options() {
 // holds.
 Strings command_of(pid_t task) {
   Strings command = arguments_of(task);
-  const std::filesystem::path program = formatted("/proc/{}/exe", task);
+  const std::filesystem::path program = proc_folder(task) + "/exe";
   std::error_code absent;
   if (command.at(0).find('/') != std::string::npos && !equivalent(program, command[0], absent)) {
     command[0] = read_symlink(program);
@@ -134,7 +135,7 @@ Plan plan_of_task(const CommandLine& request, pid_t task) {
 
 }  // namespace
 
-SrunPlan agree_on_plan(pid_t task) {
+SrunPlan agree_on_plan(pid_t task, const std::function<void(const Plan&)>& prepare) {
   const CommandLine request = read_options();
   const bool is_first = variable("SLURM_LOCALID") == "0";
   Plan plan;
@@ -146,6 +147,7 @@ SrunPlan agree_on_plan(pid_t task) {
   try {
     plan = plan_of_task(request, task);
     if (is_first) own["node"] = describe_node(request, result);
+    if (variable("SLURM_PROCID") == "0") prepare(plan);
   } catch (const std::exception&) {
     failure = std::current_exception();
     own["failed"] = true;

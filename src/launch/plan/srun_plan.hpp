@@ -1,6 +1,8 @@
 // The plan of a job whose ranks srun has started. Each node works out the same one.
 #pragma once
 
+#include <functional>
+
 #include "launch/plan/plan.hpp"
 
 namespace tidelock::launch {
@@ -14,7 +16,8 @@ struct SrunPlan {
   Fd reserved_port;
 };
 
-// Collective over the step, on behalf of the process `task`. Throws UserError.
-SrunPlan agree_on_plan(pid_t task);
+// Collective over the step, on behalf of the process `task`. Throws UserError. The first task
+// calls `prepare` with its own draft, at a time when all would hear of a failure.
+SrunPlan agree_on_plan(pid_t task, const std::function<void(const Plan&)>& prepare);
 
 }  // namespace tidelock::launch

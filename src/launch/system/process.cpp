@@ -16,6 +16,7 @@
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
+#include "base/proc.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process_state.hpp"
 
@@ -56,14 +57,23 @@ int kill_on_hangup(const Fd& pipe, pid_t victim) {
   return aimed ? fcntl(pipe.get(), F_SETFL, O_ASYNC) : -1;
 }
 
-std::map<pid_t, std::vector<pid_t>> children_by_parent() {
-  std::map<pid_t, std::vector<pid_t>> children;
+// As folders of /proc.
+std::map<std::string, Strings> children_by_parent() {
+  std::map<std::string, Strings> children;
   std::error_code no_descriptor;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", no_descriptor)) {
-    const auto pid = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
-    if (const auto parent = parent_of(pid)) children[*parent].push_back(pid);
+    if (std::isdigit(entry.path().filename().c_str()[0]) != 0)
+      children[parent_folder_of(entry.path())].push_back(entry.path());
   }
+  children.erase("/proc/0");  // which stands for no parent, and for a process that is gone
   return children;
+}
+
+std::vector<pid_t> processes_in(const Strings& folders) {
+  std::vector<pid_t> found(folders.size());
+  std::ranges::transform(folders, found.begin(), id_in);
+  std::erase(found, 0);
+  return found;
 }
 
 }  // namespace
@@ -75,16 +85,16 @@ bool has_children() {
 
 std::vector<pid_t> list_children() {
   if (!has_children()) return {};
-  return children_by_parent()[getpid()];
+  return processes_in(children_by_parent()[proc_folder(getpid())]);
 }
 
 std::vector<pid_t> descendants_of(pid_t ancestor) {
   auto children = children_by_parent();
-  std::vector<pid_t> found = std::exchange(children[ancestor], {});
+  Strings found = std::exchange(children[proc_folder(ancestor)], {});
   for (std::size_t i = 0; i < found.size(); ++i) {
-    for (const pid_t child : std::exchange(children[found[i]], {})) found.push_back(child);
+    for (const std::string& child : std::exchange(children[found[i]], {})) found.push_back(child);
   }
-  return found;
+  return processes_in(found);
 }
 
 Strings own_environment() {

@@ -10,6 +10,7 @@
 
 #include "base/fd.hpp"
 #include "base/format.hpp"
+#include "base/proc.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/text.hpp"
 
@@ -124,36 +125,35 @@ bool is_frozen(const std::string& folder) {
 
 }  // namespace
 
-std::optional<pid_t> parent_of(pid_t pid) {
-  const Status status(formatted("/proc/{}", pid));
-  return status ? std::optional(static_cast<pid_t>(status.number("PPid"))) : std::nullopt;
+std::string parent_folder_of(const std::string& folder) {
+  return formatted("/proc/{}", Status(folder).number("PPid"));
 }
 
 bool reads_a_pipe(pid_t pid) {
   struct stat input {};
-  return stat(formatted("/proc/{}/fd/0", pid).c_str(), &input) == 0 && S_ISFIFO(input.st_mode);
+  return stat((proc_folder(pid) + "/fd/0").c_str(), &input) == 0 && S_ISFIFO(input.st_mode);
 }
 
 std::vector<std::string> arguments_of(pid_t pid) {
-  return split(kernel_file(formatted("/proc/{}/cmdline", pid)), std::string_view("\0", 1));
+  return split(kernel_file(proc_folder(pid) + "/cmdline"), std::string_view("\0", 1));
 }
 
 std::string program_name_of(pid_t pid) {
-  const std::string name = kernel_file(formatted("/proc/{}/comm", pid));
+  const std::string name = kernel_file(proc_folder(pid) + "/comm");
   return name.substr(0, name.find('\n'));
 }
 
 std::optional<int> zombie_status(pid_t pid) {
   constexpr std::size_t kState = 3;  // fields as numbered in proc(5)
   constexpr std::size_t kExitCode = 52;
-  const std::string text = kernel_file(formatted("/proc/{}/stat", pid));
+  const std::string text = kernel_file(proc_folder(pid) + "/stat");
   const Strings fields = split(text.substr(text.rfind(')') + 1), " \n");
   if (fields.size() <= kExitCode - kState || fields[0] != "Z") return std::nullopt;
   return std::stoi(fields[kExitCode - kState]);
 }
 
 std::optional<ProcessProbe::Sight> ProcessProbe::look() {
-  const std::string folder = formatted("/proc/{}", pid_);
+  const std::string folder = proc_folder(pid_);
   const Status first(folder);
   if (first ? first.dead() && first.number("Threads") <= 1 : kill(pid_, 0) < 0 && errno == ESRCH) {
     return Sight{Halt::kEnded};

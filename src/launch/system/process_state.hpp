@@ -24,7 +24,7 @@ enum class Halt : std::uint8_t {
   kEnded,
 };
 
-std::optional<pid_t> parent_of(pid_t pid);
+std::string parent_folder_of(const std::string& folder);  // both as from proc_folder()
 // As its standard input.
 bool reads_a_pipe(pid_t pid);
 // Empty once it has ended.
