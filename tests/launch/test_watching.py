@@ -185,6 +185,8 @@ def engine_port(tool):
 def test_the_key_is_needed_and_idle_strangers_do_not_lock_the_owner_out(job, tool, tmp_path):
     port = engine_port(tool)
     (tmp_path / "wrong").write_text("wrong")
+    (tmp_path / "wrong").chmod(0o644)
+    assert "other users" in only_message(tool("status", "--key-file", "wrong", check=False))
     (tmp_path / "wrong").chmod(0o600)
     result = tool("stop", "--port", port, "--key-file", "wrong", check=False)
     assert "different key" in only_message(result)

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/format.hpp"
 #include "launch/system/files.hpp"
@@ -19,6 +21,26 @@ bool allocate(const Fd& file, off_t from, off_t bytes) {
          fallocate(file.get(), FALLOC_FL_KEEP_SIZE, from, bytes) == 0;
 }
 
+// With a key file, the name is the same in each run, so another user may have made that file.
+Fd open_own_file(const std::string& path) {
+  constexpr int kFlags = O_WRONLY | O_APPEND | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+  Fd file(open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0666));
+  if (file || errno != EEXIST) return file;
+  file = Fd(open(path.c_str(), kFlags));
+  struct stat about {};
+  if (!file || (fstat(file.get(), &about) == 0 && about.st_uid == geteuid())) return file;
+  file.reset();
+  errno = EACCES;
+  return file;
+}
+
+// The ranks may need the rest for their results.
+bool can_spare(const std::string& folder, std::size_t bytes) {
+  constexpr std::size_t kSmallPart = 10;
+  std::error_code unknown;
+  return bytes <= std::filesystem::space(folder, unknown).available / kSmallPart;
+}
+
 }  // namespace
 
 // Gives back the room past the end.
@@ -29,6 +51,7 @@ Spool::~Spool() {
 // The preferred folder is tried last, since it may be on a server that hangs.
 void Spool::reserve(std::size_t bytes) {
   for (auto folder = folders_.rbegin(); folder != folders_.rend() && !reserve_; ++folder) {
+    if (folder != folders_.rbegin() && !can_spare(*folder, 2 * bytes)) continue;
     Fd file(open(folder->c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0666));
     if (!file || !allocate(file, 0, 2 * static_cast<off_t>(bytes))) continue;
     reserve_ = std::move(file);
@@ -48,10 +71,9 @@ int Spool::write(std::string_view text) {
 }
 
 int Spool::write_in_a_folder(std::string_view text) {
-  constexpr int kFlags = O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC;
   int first_error = 0;
   for (std::size_t tried = 0; tried < folders_.size(); ++tried) {
-    if (!file_) file_ = Fd(open((folders_.front() + "/" + name_).c_str(), kFlags, 0666));
+    if (!file_) file_ = open_own_file(folders_.front() + "/" + name_);
     const int error = file_ ? write_all(file_.get(), text) : errno;
     if (error == 0) return 0;
     if (first_error == 0) first_error = error;
