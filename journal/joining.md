@@ -75,4 +75,3 @@ The simulator found no fault in the rules above. Real processes found one that i
 - On four stand-ins, a machine was killed and replaced 301 times, with its two ranks. The newest engine began with 0.5 MB of private memory at first, and 5.8 MB at last. `tidelock add` took 49 ms at first, and 181 ms at last, on a busy host.
 - The welcome holds every amendment since the start. A channel's message has at most 64 MiB.
 - A machine ignores datagrams from one that it has not heard of. If all those that it knows are lost while it is out of reach, it is cut off, although newer ones could have told it.
-- A launcher does not know of hosts that joined with `--join`, and so ends when its own have all gone.

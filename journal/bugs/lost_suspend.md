@@ -8,7 +8,7 @@ Found by a tester of the operator's tools (a model).
 
 **Fix.** `mpiexec` stops once the other hosts have confirmed, and repeats the order to one that calls meanwhile. A pause does not end while the machine is suspended.
 
-**Cost, and what is left.** Ctrl-Z takes 3 s if a host does not answer. A host that stays cut off from `mpiexec` still runs on.
-Agents could order each other, as shares do under `--self`. That was not tried: it changes every suspension, and one host that missed the resumption would hold all the others.
+**Cost, and what is left.** Ctrl-Z takes 3 s if a host does not answer. After 1 s, up to three hosts that have confirmed order the others to stop, as shares do under `--self`.
+Those stop until the host that ordered them answers again. Only a suspension that lacks a confirmation takes this path.
 
-**Tests.** `operator/lost_suspend` and its form `pause`. The form `cut` is expected to fail.
+**Tests.** `operator/lost_suspend` and its forms `pause` and `cut`.

@@ -16,6 +16,7 @@
 #include "launch/agent/uplink.hpp"
 #include "launch/folder/folder_claim.hpp"
 #include "launch/link/job_end_probe.hpp"
+#include "launch/link/output_state.hpp"
 #include "launch/link/pbs.hpp"
 #include "launch/machine/event_recorder.hpp"
 #include "launch/plan/host_identity.hpp"
@@ -111,7 +112,9 @@ class Agent {
                                        [this](std::uint64_t piece) {
                                          uplink_.send("input_wanted", {{"piece", piece}});
                                        },
-                                       [this] { uplink_.send("input_closed"); }});
+                                       [this](int error) {
+                                         uplink_.send("input_closed", {{"error", error}});
+                                       }});
     parts_.pipes = streams_->listen_for_later_ranks();
     dup2(open_null().get(), STDIN_FILENO);
     if (self_ == 0) begin_folder_claim(plan_);
@@ -260,16 +263,20 @@ class Agent {
   void tell_of_output() {
     const bool may_grow =
         engine_->has_ranks() || (engine_->has_children() && plan_.limits.linger_s > 0);
-    const bool is_whole = !may_grow && !streams_->holds_output() && !uplink_.has_backlog();
-    if (std::exchange(told_output_whole_, is_whole) != is_whole)
-      uplink_.send("output_whole", {{"whole", is_whole}});
+    const bool is_held = !may_grow && (streams_->holds_output() || uplink_.has_backlog());
+    const OutputState state = may_grow  ? OutputState::kOpen
+                              : is_held ? OutputState::kHeld
+                                        : OutputState::kWhole;
+    if (std::exchange(told_output_, state) != state)
+      uplink_.send("output_state", {{"state", state}});
   }
 
   void repeat_state() {
     if (!told_to_start_)
       return uplink_.send(start_report_.at(0).get<std::string>(), start_report_.at(1));
-    uplink_.send("output_whole", {{"whole", told_output_whole_}});
+    uplink_.send("output_state", {{"state", told_output_}});
     if (plan_.hosts[self_].is_added() && !joining_) uplink_.send("joined", {{"machine", self_}});
+    uplink_.send("added_hosts", {{"added", plan_.added_hosts()}});
     if (!flaw_.is_null()) uplink_.send("flaw", flaw_);
     if (!outcome_.is_null()) return uplink_.send("done", {{"outcome", outcome_}});
     uplink_.send("stopped", {{"stopped", told_stopped_}});
@@ -322,7 +329,7 @@ class Agent {
 
   // Another share's launcher has suspended the job, and this one's runs on.
   void tell_of_following() {
-    const bool following = engine_->suspended() && !launcher_suspended_;
+    const bool following = plan_.self && engine_->suspended() && !launcher_suspended_;
     if (std::exchange(told_following_, following) != following) {
       uplink_.send("following", {{"following", following}});
     }
@@ -378,6 +385,8 @@ class Agent {
     } else if (type == "suspend") {
       suspend_with_launcher(message.at("suspended"));
       if (launcher_suspended_) uplink_.send("suspended");
+    } else if (type == "suspend_others" && launcher_suspended_) {
+      others_.lead(self_, message.at("machines").get<std::set<MachineId>>());
     }
   }
 
@@ -390,7 +399,10 @@ class Agent {
   void on_report(const std::string& type, const Json& message) {
     if (type == "events") uplink_.publish(type, message);
     if (type == "flaw") uplink_.send(type, flaw_ = message);
-    if (type == "machine_added") plan_.hosts.push_back(message.at("host"));
+    if (type == "machine_added") {
+      plan_.hosts.push_back(message.at("host"));
+      uplink_.send("added_hosts", {{"added", Json::array({message.at("host")})}});
+    }
     if (type == "joined" && std::exchange(joining_, false)) uplink_.send(type, message);
     if (type == "add") pass_on_addition(message);
     if (type == "gone") job_end_.machine_gone(message.at("machine"));
@@ -465,7 +477,7 @@ class Agent {
   bool released_ = false;
   bool told_stopped_ = false;
   bool told_loss_ = false;
-  bool told_output_whole_ = false;
+  OutputState told_output_ = OutputState::kOpen;
 };
 
 }  // namespace

@@ -7,7 +7,13 @@ namespace tidelock::launch {
 
 void OtherShares::suspend() {
   resumed_at_ = Time::max();
-  if (plan_.self) followers_ = std::deque<std::optional<Survey>>(plan_.hosts.size());
+  if (plan_.self) lead(*plan_.self, std::nullopt);
+}
+
+void OtherShares::lead(MachineId self, std::optional<std::set<MachineId>> only) {
+  self_ = self;
+  only_ = std::move(only);
+  followers_ = std::deque<std::optional<Survey>>(plan_.hosts.size());
   next_orders_ = {};
   tick();
 }
@@ -25,9 +31,10 @@ void OtherShares::tick() {
   followers_.resize(plan_.hosts.size());
   for (const Callee& callee : callees_of(plan_.job_id(), plan_.hosts)) {
     std::optional<Survey>& follower = followers_[*callee.machine];
-    if (callee.machine == plan_.self || (follower && !follower->complete())) continue;
+    if (only_ && !only_->contains(*callee.machine)) continue;
+    if (callee.machine == self_ || (follower && !follower->complete())) continue;
     follower.emplace(poller_, plan_.key, std::vector{callee});
-    follower->ask("follow", {{"leader", *plan_.self}});
+    follower->ask("follow", {{"leader", self_}});
   }
 }
 

@@ -1,8 +1,9 @@
 // Where a scheduler starts a launcher on every host, makes Ctrl-Z to one of them suspend the other
-// hosts too. In any other job it does nothing.
+// hosts too. In any other job, it passes Ctrl-Z on to hosts that the launcher cannot reach.
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "launch/link/survey.hpp"
 
@@ -14,6 +15,8 @@ class OtherShares {
 
   // A stopped engine cannot be told to resume. So the others stop until this one answers again.
   void suspend();
+  // After that, for a machine that is no share. It orders the machines in `only`, or else all.
+  void lead(MachineId self, std::optional<std::set<MachineId>> only);
   void resume();
   void tick();
   // False if the order is stale. `greeted_at` is when its connection was accepted.
@@ -25,6 +28,8 @@ class OtherShares {
   const Plan& plan_;
   engine::Poller& poller_;
   std::deque<std::optional<Survey>> followers_;  // by machine, while this share leads
+  MachineId self_ = 0;
+  std::optional<std::set<MachineId>> only_;
   Time next_orders_{};
   Time resumed_at_{};
   std::optional<Survey> leader_;

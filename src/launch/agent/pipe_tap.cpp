@@ -2,23 +2,30 @@
 
 #include <fcntl.h>
 #include <sys/epoll.h>
+#include <sys/socket.h>
 
+#include <array>
 #include <climits>
 
 #include "launch/system/files.hpp"
 
 namespace tidelock::launch {
+namespace {
 
-PipeTap::PipeTap(Fd source, Fd to_rank, engine::Poller& poller, std::function<void()> on_closed)
+using Piece = std::array<char, PIPE_BUF>;
+
+}  // namespace
+
+PipeTap::PipeTap(Fd source, bool is_socket, Fd to_rank, engine::Poller& poller,
+                 std::function<void(int)> on_closed)
     : source_(std::move(source)),
+      is_socket_(is_socket),
       to_rank_(std::move(to_rank)),
       null_(open_null()),
       poller_(poller),
       on_closed_(std::move(on_closed)) {
-  // A pipe of the least size has room only when it is empty, so the poller tells when it was read.
-  checked(fcntl(to_rank_.get(), F_SETPIPE_SZ, 1), "fcntl");
-  poller_.watch(source_.get(), EPOLLIN | EPOLLET, [this](std::uint32_t events) {
-    if ((events & EPOLLHUP) != 0) on_closed_();
+  poller_.watch(source_.get(), EPOLLIN | EPOLLRDHUP | EPOLLET, [this](std::uint32_t events) {
+    if ((events & (EPOLLHUP | EPOLLRDHUP)) != 0 && (events & EPOLLERR) == 0) on_closed_(0);
     pass_on();
   });
   poller_.watch(to_rank_.get(), EPOLLOUT | EPOLLET,
@@ -31,19 +38,38 @@ void PipeTap::confirm_end() {
 }
 
 void PipeTap::pass_on() {
-  if (!to_rank_ || unread_bytes(to_rank_) > 0) return;
+  if (!to_rank_ || has_failed_ || unread_bytes(to_rank_) > 0) return;
   take_what_was_read();
-  const ssize_t count = tee(source_.get(), to_rank_.get(), INT_MAX, SPLICE_F_NONBLOCK);
+  const ssize_t count = show_piece();
+  const int error = count < 0 ? errno : 0;
   shown_ = std::max<ssize_t>(count, 0);
   has_had_input_ = has_had_input_ || count > 0;
-  is_used_up_ = count == 0;
-  if (count < 0 && errno == EBADF) close();  // it cannot be read, as under nohup
-  if (is_used_up_) end_is_confirmed_ ? close() : on_closed_();
+  has_failed_ = error == ECONNRESET || error == ETIMEDOUT;
+  const bool was_used_up = std::exchange(is_used_up_, count == 0 || has_failed_);
+  if (has_failed_) return on_closed_(error);
+  // Any other error means that it never could be read, as under nohup.
+  if (is_used_up_ ? end_is_confirmed_ : error != 0 && error != EAGAIN) return close();
+  if (is_used_up_ && !was_used_up) on_closed_(0);
 }
 
+ssize_t PipeTap::show_piece() {
+  // A pipe of the least size has room only when it is empty, so the poller tells when it was read.
+  // The rank may have enlarged it.
+  fcntl(to_rank_.get(), F_SETPIPE_SZ, 1);
+  Piece piece;
+  if (!is_socket_) return tee(source_.get(), to_rank_.get(), piece.size(), SPLICE_F_NONBLOCK);
+  const ssize_t count = recv(source_.get(), piece.data(), piece.size(), MSG_PEEK | MSG_DONTWAIT);
+  return count > 0 ? write(to_rank_.get(), piece.data(), count) : count;
+}
+
+// Another reader of the source may have come first, so this must not wait.
 void PipeTap::take_what_was_read() {
-  const std::size_t count = std::exchange(shown_, 0) - unread_bytes(to_rank_);
-  if (count > 0) splice(source_.get(), nullptr, null_.get(), nullptr, count, SPLICE_F_NONBLOCK);
+  Piece piece;
+  const std::size_t count = shown_ - std::min(shown_, unread_bytes(to_rank_));
+  shown_ = 0;
+  if (count == 0) return;
+  is_socket_ ? recv(source_.get(), piece.data(), count, MSG_DONTWAIT)
+             : splice(source_.get(), nullptr, null_.get(), nullptr, count, SPLICE_F_NONBLOCK);
 }
 
 void PipeTap::close() {

@@ -29,19 +29,20 @@ RankStreams::RankStreams(const Plan& plan, std::vector<RankSpec>& ranks, engine:
   }
 }
 
-// The end of a file needs no proof. That of a socket has it, if the launcher passes it on.
+// The end of a file needs no proof.
 Fd RankStreams::open_input() {
   struct stat about {};
   fstat(STDIN_FILENO, &about);
   Pipe pipe = make_pipe();
   set_nonblocking(pipe.write.get());
-  if (!plan_.inherits_stdin() || S_ISSOCK(about.st_mode)) {
+  if (!plan_.inherits_stdin()) {
     input_ = std::move(pipe.write);
     return std::move(pipe.read);
   }
   Fd inherited(checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
-  if (!S_ISFIFO(about.st_mode)) return inherited;
-  tap_.emplace(std::move(inherited), std::move(pipe.write), poller_, sink_.input_closed);
+  if (!S_ISFIFO(about.st_mode) && !S_ISSOCK(about.st_mode)) return inherited;
+  tap_.emplace(std::move(inherited), S_ISSOCK(about.st_mode), std::move(pipe.write), poller_,
+               sink_.input_closed);
   return std::move(pipe.read);
 }
 
@@ -94,6 +95,7 @@ void RankStreams::pass_on(Source& source, std::size_t length) {
 }
 
 void RankStreams::tick(Time now) {
+  if (tap_) tap_->pass_on();
   if (!parked_.empty() && sink_.has_room()) {
     for (Source* source : std::exchange(parked_, {})) watch(*source);
   }

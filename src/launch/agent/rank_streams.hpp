@@ -15,7 +15,7 @@ class RankStreams {
     std::function<void(Rank rank, int stream, std::string text)> output;
     std::function<bool()> has_room;
     std::function<void(std::uint64_t piece)> input_wanted;
-    std::function<void()> input_closed;  // see PipeTap
+    std::function<void(int error)> input_closed;  // see PipeTap
   };
 
   // Gives each of `ranks` its descriptors. Throws UserError.

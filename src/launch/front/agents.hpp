@@ -6,6 +6,7 @@
 #include <set>
 
 #include "launch/link/channel.hpp"
+#include "launch/link/output_state.hpp"
 #include "launch/link/pulse.hpp"
 #include "launch/link/remote_start.hpp"
 
@@ -25,8 +26,8 @@ class Agents {
     bool hung_up = false;
     bool spool_told = false;
     bool loss_told = false;
-    bool can_spool = true;         // it has reserved room for its last output
-    bool output_is_whole = false;  // all has arrived, and nothing runs there that could add to it
+    bool can_spool = true;  // it has reserved room for its last output
+    OutputState output = OutputState::kOpen;
     bool ready = false;
     bool joining = false;  // it was added to the running job, and is no member yet
     bool stopped = false;

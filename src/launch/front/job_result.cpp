@@ -37,13 +37,16 @@ Strings JobResult::account_for_output(const std::vector<LastWord>& hosts, bool l
   Strings with_leftovers;
   Strings lost_with_output;
   for (const LastWord& host : hosts) {
-    const bool may_hold_output = leftovers.contains(host.machine) && !host.output_is_whole;
+    const bool may_hold_output =
+        leftovers.contains(host.machine) && host.output != OutputState::kWhole;
     if (lost.contains(host.machine)) {
       if (may_hold_output && !is_ensemble_) lost_with_output.push_back(host.name);
     } else if (!host.has_ended && host.hung_up) {  // too late for the engines to call it a crash
-      if (!host.output_is_whole && !is_ensemble_) lost_with_output.push_back(host.name);
+      if (host.output != OutputState::kWhole && !is_ensemble_)
+        lost_with_output.push_back(host.name);
     } else if (!host.has_ended) {
       unheard.push_back(host.name);
+      if (host.output == OutputState::kHeld && !is_ensemble_) lost_with_output.push_back(host.name);
       if (may_hold_output && leftovers_matter) with_leftovers.push_back(host.name);
       if (!host.can_spool)
         doubt_output(host.name + " had no room for it in the working directory or /tmp");

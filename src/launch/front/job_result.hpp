@@ -4,6 +4,7 @@
 #include <set>
 
 #include "launch/link/json.hpp"
+#include "launch/link/output_state.hpp"
 
 namespace tidelock::launch {
 
@@ -15,7 +16,7 @@ class JobResult {
     std::string name;
     bool has_ended = false;
     bool hung_up = false;  // as it does when it dies
-    bool output_is_whole = false;
+    OutputState output = OutputState::kOpen;
     bool can_spool = false;
   };
 
@@ -43,6 +44,7 @@ class JobResult {
   bool settled() const { return imposed_ || majority_; }
   const std::optional<Json>& imposed() const { return imposed_; }
   const std::optional<Json>& foretold() const { return foretold_; }
+  bool has_majority() const { return majority_.has_value(); }
   bool has_verdict() const { return verdict() != nullptr; }
   // Of the machines that have not ended, `stopped` are stopped and `silent` cannot be heard.
   bool nothing_runs(std::size_t stopped, std::size_t silent) const;

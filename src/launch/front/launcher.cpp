@@ -8,6 +8,7 @@
 #include "base/format.hpp"
 #include "launch/front/additions.hpp"
 #include "launch/front/job_result.hpp"
+#include "launch/front/other_hosts.hpp"
 #include "launch/front/slurm_drains.hpp"
 #include "launch/front/stdin_feed.hpp"
 #include "launch/link/job_end_probe.hpp"
@@ -25,6 +26,7 @@ using Entry = Agents::Entry;
 constexpr Time kFarewell = 6s;
 // How long Ctrl-Z waits for a host whose connection was reset to call again.
 constexpr Time kTimeToSuspend = 3 * kBeatInterval;
+constexpr std::size_t kMostRelays = 3;
 
 class Launcher {
  public:
@@ -45,9 +47,7 @@ class Launcher {
                            Agents::send(agents_.entries().at(plan_.machine_of[0]), "input",
                                         {{"piece", piece}, {"text", text}});
                          },
-                         [this](int error) {
-                           end_job(1, formatted("cannot read the input: {}", std::strerror(error)));
-                         }}),
+                         [this](int error) { on_input_failed(error); }}),
         job_end_(plan_, poller_) {}
 
   int run() {
@@ -104,7 +104,7 @@ class Launcher {
   }
 
   bool is_over() {
-    if (count(unended) == 0) return true;
+    if (count(unended) == 0) return !goes_on_elsewhere();
     const std::size_t silent = count([&](auto& one) { return !one.ended && agents_.silent(one); });
     if (result_.settled()) {
       if (!farewell_at_) {
@@ -132,6 +132,7 @@ class Launcher {
       }
       return false;
     }
+    if (goes_on_elsewhere()) return false;
     if (result_.has_verdict() || agents_.srun_has_ended()) return true;
     // The job may be suspended, or this host cut off. Only closed ports prove that it has ended.
     if (!std::exchange(told_no_contact_, true)) {
@@ -140,6 +141,27 @@ class Launcher {
           plan_.spool_name("HOST")));
     }
     return job_end_.job_has_ended(clock_.running());
+  }
+
+  bool goes_on_elsewhere() {
+    if (plan_.self || result_.has_majority()) return false;
+    const bool any_runs = other_hosts_.follow([this](MachineId machine, const Json& outcome) {
+      result_.expect_another();
+      note_outcome(machine, outcome);
+    });
+    if (!result_.imposed()) return any_runs;
+    if (!others_stop_by_) {
+      others_stop_by_ = clock_.running() + kFarewell;
+      other_hosts_.stop();
+    }
+    return any_runs && clock_.running() < *others_stop_by_;
+  }
+
+  // One that has retired says nothing of how the rest will end.
+  void note_outcome(MachineId machine, const Json& outcome) {
+    const bool is_moot = outcome.value("retired", false) && !plan_.self;
+    if (is_moot && outcome.contains("flaw")) result_.note_flaw(outcome.at("flaw"));
+    result_.add(std::to_string(machine), is_moot ? Json{{"lost", ""}} : outcome);
   }
 
   void account_for_output() {
@@ -151,7 +173,7 @@ class Launcher {
                        .name = name(agent),
                        .has_ended = agent.ended || plan_.hosts[place].local,
                        .hung_up = agent.hung_up,
-                       .output_is_whole = agent.output_is_whole,
+                       .output = agent.output,
                        .can_spool = agent.can_spool});
     }
     const Strings unheard = result_.account_for_output(hosts, plan_.limits.linger_s > 0);
@@ -200,6 +222,8 @@ class Launcher {
       const bool own = message.contains("machine") && !plan_.stand_ins;
       end_job(message.at("status"),
               (own ? "on " + name(agent) + ": " : "") + message.at("reason").get<std::string>());
+    } else if (type == "added_hosts") {
+      other_hosts_.learn(message.at("added"));
     } else if (type == "flaw") {
       result_.note_flaw(message);
     } else if (type == "done") {
@@ -214,9 +238,10 @@ class Launcher {
     } else if (type == "input_wanted") {
       stdin_.want(message.at("piece"));
     } else if (type == "input_closed") {
+      if (message.at("error") != 0) return on_input_failed(message.at("error"));
       Agents::send(agent, "input_whole");
-    } else if (type == "output_whole") {
-      agent.output_is_whole = message.at("whole");
+    } else if (type == "output_state") {
+      agent.output = message.at("state");
     }
   }
 
@@ -280,10 +305,7 @@ class Launcher {
   void on_ended(Entry& agent, const Json& outcome) {
     if (agent.joining) return additions_.fail(agent, why_it_did_not_join(outcome));
     if (std::exchange(agent.ended, true)) return;
-    // One that has retired says nothing of how the rest will end.
-    const bool is_moot = outcome.value("retired", false) && !plan_.self;
-    if (is_moot && outcome.contains("flaw")) result_.note_flaw(outcome.at("flaw"));
-    result_.add(key_of(agent), is_moot ? Json{{"lost", ""}} : outcome);
+    note_outcome(id_of(agent), outcome);
     job_end_.machine_gone(id_of(agent));
     if (outcome.contains("ordered")) end_job(outcome.at("ordered"));
     const std::string why = outcome.value("lost", "");
@@ -334,6 +356,10 @@ class Launcher {
     agents_.broadcast("abort", {{"status", status}, {"reason", reason}});
   }
 
+  void on_input_failed(int error) {
+    end_job(1, formatted("cannot read the input: {}", std::strerror(error)));
+  }
+
   // As after `| head`. A job on several hosts takes it as the loss of its launcher, and goes on.
   void on_reader_gone() {
     if (!plan_.stand_ins && !result_.settled()) _exit(128 + SIGPIPE);
@@ -357,6 +383,7 @@ class Launcher {
 
   void suspend() {
     stop_by_ = clock_.running() + kTimeToSuspend;
+    relay_at_ = clock_.running() + kBeatInterval;
     for (auto& [id, agent] : agents_.entries()) {
       agent.suspended = false;
       // The resumption would wake an expelled machine too, perhaps to save its old work.
@@ -368,15 +395,30 @@ class Launcher {
 
   // A host that missed the order would run on alone, and lose its majority.
   void stop_when_confirmed() {
-    const auto awaited = [&](const Entry& one) {
-      return !one.suspended && !one.ended && !plan_.hosts[one.machine].local;
-    };
-    if (started_ && !result_.settled() && clock_.running() < *stop_by_ && count(awaited) > 0)
+    std::vector<MachineId> awaited;
+    for (const auto& [place, agent] : agents_.entries()) {
+      if (!agent.joining && !agent.suspended && !agent.ended && !plan_.hosts[place].local)
+        awaited.push_back(id_of(agent));
+    }
+    if (started_ && !result_.settled() && clock_.running() < *stop_by_ && !awaited.empty()) {
+      if (clock_.running() >= relay_at_) relay_suspension(awaited);
       return;
+    }
     raise(SIGSTOP);
     resume();
     // Before the agents' reports: a SIGTERM that they had too may have ended the job meanwhile.
     while (signals_.take_one()) {
+    }
+  }
+
+  // By a few hosts, since the first may be as far from them as this one is.
+  void relay_suspension(const std::vector<MachineId>& machines) {
+    relay_at_ = Time::max();
+    std::size_t relays = 0;
+    for (auto& [place, agent] : agents_.entries()) {
+      if (agent.suspended && !agent.ended && !result_.is_outlived(key_of(agent)) &&
+          relays++ < kMostRelays)
+        Agents::send(agent, "suspend_others", {{"machines", machines}});
     }
   }
 
@@ -444,6 +486,7 @@ class Launcher {
   JobResult result_;
   StdinFeed stdin_;
   JobEndProbe job_end_;
+  OtherHosts other_hosts_{plan_, poller_};
   SlurmDrains slurm_drains_{plan_, poller_};
   std::unique_ptr<Registration> registration_;
   std::map<int, Json> signal_orders_;  // the latest for each signal
@@ -456,6 +499,8 @@ class Launcher {
   int interrupted_by_ = 0;
   std::optional<Time> warned_at_;
   std::optional<Time> stop_by_;  // after Ctrl-Z
+  Time relay_at_{};
+  std::optional<Time> others_stop_by_;
   std::optional<Time> farewell_at_;
 };
 

@@ -82,6 +82,10 @@ void AdminDesk::admit(Fd connection) {
       return visitor.channel->send("misdirected", {{"why", why}, {"same_job", same_job}});
     }
     if (type == "admit") return ask_to_admit(visitor, request);
+    if (type == "await_end") {
+      visitor.awaits_end = true;
+      return visitor.channel->send(type, {{"added", plan_.added_hosts()}});
+    }
     request["greeted_at"] = visitor.arrived.count();
     visitor.channel->send(type, answer(type, request));
   };
@@ -96,13 +100,20 @@ void AdminDesk::tick(Time now) {
     agent_.send(order.at("type").get<std::string>(), order);
   }
   visitors_.remove_if([&](const Visitor& visitor) {
-    return !visitor.channel->is_open() || now - visitor.arrived > kLongestVisit;
+    return !visitor.channel->is_open() ||
+           (!visitor.awaits_end && now - visitor.arrived > kLongestVisit);
   });
   std::erase_if(resume_at_, [&](const auto& entry) {
     if (entry.second > now) return false;
     ranks_.strike(entry.first, SIGCONT);
     return true;
   });
+}
+
+void AdminDesk::tell_waiters(const Json& news) {
+  for (Visitor& visitor : visitors_) {
+    if (visitor.awaits_end) visitor.channel.value().send("await_end", news);
+  }
 }
 
 Json AdminDesk::answer(const std::string& type, const Json& request) {

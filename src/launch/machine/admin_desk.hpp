@@ -19,6 +19,8 @@ class AdminDesk {
 
   void admit(Fd connection);
   void tick(Time now);
+  // To launchers that await the job's end here. See OtherHosts.
+  void tell_waiters(const Json& news);
   // admissions.cpp has these, and the rest of what it takes to add a machine.
   void machine_added(MachineId machine, std::uint64_t token);
   void admission_refused(std::uint64_t token, const std::string& why);
@@ -30,6 +32,7 @@ class AdminDesk {
   struct Visitor {
     Time arrived{};
     std::optional<Channel> channel;
+    bool awaits_end = false;
     std::uint64_t admission = 0;        // the token of one that it awaits
     std::vector<MachineId> old_selves;  // the machines that its host was before
   };

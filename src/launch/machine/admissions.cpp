@@ -34,6 +34,7 @@ void AdminDesk::admission_refused(std::uint64_t token, const std::string& why) {
 }
 
 void AdminDesk::machine_added(MachineId machine, std::uint64_t token) {
+  tell_waiters({{"added", Json::array({plan_.hosts.back()})}});
   if (admissions_.erase(token) == 0) return;
   const auto visitor = std::ranges::find(visitors_, token, &Visitor::admission);
   if (visitor == visitors_.end() || !visitor->channel.value().is_open())
@@ -43,8 +44,7 @@ void AdminDesk::machine_added(MachineId machine, std::uint64_t token) {
   Strings parts;
   for (const auto& part : welcome.parts)
     parts.emplace_back(reinterpret_cast<const char*>(part.data()), part.size());
-  const std::span added = std::span(plan_.hosts).subspan(plan_.first_hosts());
-  visitor->channel.value().send("admit", {{"added", std::vector(added.begin(), added.end())},
+  visitor->channel.value().send("admit", {{"added", plan_.added_hosts()},
                                           {"seconds", seconds_run()},
                                           {"run", engine_.run_name()},
                                           {"from", welcome.from},

@@ -222,6 +222,7 @@ class MachineSupervisor final : public engine::Supervisor {
       outcome["flaw"] = {{"status", late->status}, {"reason", late->reason}};
     }
     if (folder_ && outcome.at("majority") && outcome.at("first_live")) folder_->release();
+    desk_->tell_waiters({{"outcome", outcome}});
     tell_last("outcome", std::move(outcome));
     ranks_.terminate();
   }

@@ -39,6 +39,10 @@ std::size_t Plan::first_hosts() const {
   return std::ranges::find_if(hosts, &Host::is_added) - hosts.begin();
 }
 
+std::vector<Host> Plan::added_hosts() const {
+  return {std::ranges::find_if(hosts, &Host::is_added), hosts.end()};
+}
+
 bool Plan::on_loopback() const {
   return std::ranges::all_of(hosts, [](const Host& host) { return host.address.ip.is_loopback(); });
 }

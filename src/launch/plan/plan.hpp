@@ -142,6 +142,7 @@ struct Plan {
   MachineId id_at(MachineId place) const {
     return hosts[place].is_added() ? hosts[place].added_as : place;
   }
+  std::vector<Host> added_hosts() const;
   bool on_loopback() const;
   bool share_host(MachineId one, MachineId other) const;
   // Rank 0 reads the launcher's own descriptor where it can. A terminal would stop its machine.
