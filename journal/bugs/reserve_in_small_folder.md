@@ -6,8 +6,6 @@
 
 **Cause.** It was taken wherever it fitted.
 
-**Fix.** The working directory holds it only if it is at most a tenth of the free room.
+**It is open.** We tried taking the reserve from the working directory only if it is at most a tenth of the free room. This case then held, but five forms of `output/late_spool` and `unheard_leftover` failed: a host without a reserve loses the output that the reserve would have saved. Any other share only moves that line.
 
-**Cost, and what is left.** Without a reserve, the job fails if `mpiexec` never hears how that host ended.
-
-**Tests.** Case `output/reserve_in_small_folder`.
+**Test.** Case `output/reserve_in_small_folder` is expected to fail.

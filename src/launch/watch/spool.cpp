@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "base/format.hpp"
 #include "launch/system/files.hpp"
@@ -34,13 +33,6 @@ Fd open_own_file(const std::string& path) {
   return file;
 }
 
-// The ranks may need the rest for their results.
-bool can_spare(const std::string& folder, std::size_t bytes) {
-  constexpr std::size_t kSmallPart = 10;
-  std::error_code unknown;
-  return bytes <= std::filesystem::space(folder, unknown).available / kSmallPart;
-}
-
 }  // namespace
 
 // Gives back the room past the end.
@@ -51,7 +43,6 @@ Spool::~Spool() {
 // The preferred folder is tried last, since it may be on a server that hangs.
 void Spool::reserve(std::size_t bytes) {
   for (auto folder = folders_.rbegin(); folder != folders_.rend() && !reserve_; ++folder) {
-    if (folder != folders_.rbegin() && !can_spare(*folder, 2 * bytes)) continue;
     Fd file(open(folder->c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0666));
     if (!file || !allocate(file, 0, 2 * static_cast<off_t>(bytes))) continue;
     reserve_ = std::move(file);
