@@ -1,19 +1,21 @@
-// For killed_leaver.sh. Rank 2 is respawned. Then one rank gives up, waits in MPI_Finalize, and is killed there.
-// Rank 0 puts to it, or only finalizes if a second argument has all ranks free the window first.
-#include <mpi.h>
+// For killed_leaver.sh. Rank 2 is respawned. Then one rank gives up, waits in MPI_Finalize, and is
+// killed there. Rank 0 puts to it, or only finalizes if a second argument has all ranks free the
+// window first.
 #include <mpi-ext.h>
+#include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
 
 static void too_late(int number) {
-  static const char text[] = "RESULT name=killed_leaver ok=0 a call has waited 15 s for a dead rank\n";
+  static const char text[] =
+      "RESULT name=killed_leaver ok=0 a call has waited 15 s for a dead rank\n";
   (void)!write(1, text, sizeof text - 1);
   _exit(number);
 }
 
-int main(int argc, char **argv) {
+int main(int argc, char** argv) {
   int victim = atoi(argv[1]), rank, pid = getpid(), flag = 1;
   MPI_Init(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
@@ -40,10 +42,12 @@ int main(int argc, char **argv) {
     signal(SIGALRM, too_late), alarm(15);
     double took = -MPI_Wtime();
     int error = argc > 2 ? MPIX_ERR_PROC_FAILED : MPI_Win_lock(MPI_LOCK_SHARED, victim, 0, win);
-    if (!error) MPI_Put(&one, 1, MPI_LONG, victim, 0, 1, MPI_LONG, win), error = MPI_Win_unlock(victim, win);
+    if (!error)
+      MPI_Put(&one, 1, MPI_LONG, victim, 0, 1, MPI_LONG, win), error = MPI_Win_unlock(victim, win);
     took += MPI_Wtime();
     MPI_Finalize();
-    printf("RESULT name=killed_leaver ok=%d error=%d seconds=%.1f\n", error == MPIX_ERR_PROC_FAILED && took < 5, error, took);
+    printf("RESULT name=killed_leaver ok=%d error=%d seconds=%.1f\n",
+           error == MPIX_ERR_PROC_FAILED && took < 5, error, took);
     return 0;
   }
   MPI_Finalize();
