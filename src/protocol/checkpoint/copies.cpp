@@ -31,6 +31,11 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
       !post_.layout.has(order.source)) {
     return answer(duty, Outcome::kFault);
   }
+  if (order.verb == Verb::kReport) return report_all(duty);
+  if (order.verb == Verb::kDoubt) {
+    if (Slot* slot = find(name, order.segment)) slot->is_sure = false;
+    return answer(duty, Outcome::kDone);
+  }
   if (order.verb == Verb::kFetch) return start_inflow(duty);
   if (order.verb == Verb::kWrite || order.verb == Verb::kWriteNow) return start_write(duty, tail);
   if (order.verb == Verb::kComplete) {
@@ -40,6 +45,8 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   Slot& slot = slots_[{name, order.segment}];
   slot.term = post_.term(name);
   slot.reach = order.reach;
+  slot.listing = order.listing;
+  slot.is_sure = order.verb == Verb::kSettle;
   await_on_disk(slot, order.unwritten);
   const std::int64_t had = std::max(slot.settled_size(), slot.draft ? slot.draft->size() : 0);
   const bool was_filling = slot.draft && !slot.complete;
@@ -61,6 +68,20 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   }
   const bool goes_on = slot.complete || calls_.memory(order.call, order.size) != nullptr;
   answer(duty, goes_on ? Outcome::kDone : Outcome::kAbandoned);
+}
+
+void Copies::report(StoreId registrar, const Key& key, const Slot& slot) {
+  post_.send(registrar, key.first,
+             Holding{key.second, slot.is_sure, slot.settled, slot.settled_size(), slot.reach,
+                     slot.unwritten, slot.listing});
+}
+
+void Copies::report_all(const Duty& duty) {
+  for (auto each = slots_.lower_bound({duty.name, 0});
+       each != slots_.end() && each->first.first == duty.name; ++each) {
+    report(duty.registrar, each->first, each->second);
+  }
+  answer(duty, Outcome::kDone);
 }
 
 void Copies::erase_if_empty(const Key& key) {
@@ -109,9 +130,7 @@ void Copies::machines_changed() {
   end_unwanted_inflows();
   for (auto& [key, slot] : slots_) {
     const auto [term, registrar] = post_.layout.head(key.first);
-    if (std::exchange(slot.term, term) == term) continue;
-    post_.send(registrar, key.first,
-               Holding{key.second, slot.settled != 0, slot.reach, slot.unwritten});
+    if (std::exchange(slot.term, term) != term) report(registrar, key, slot);
   }
 }
 

@@ -43,6 +43,8 @@ class Copies {
     bool complete = false;
     CallId call = 0;  // whose window fills the draft, if it is this store's own
     std::uint64_t reach = 0;
+    Listing listing;
+    bool is_sure = false;      // see Holding
     SaveId unwritten;          // counted in Disk::awaited
     std::int64_t to_free = 0;  // bytes of spare blocks that its saves will not use again
 
@@ -77,6 +79,8 @@ class Copies {
 
   // copies.cpp
   Slot* find(const Name& name, std::uint32_t segment);
+  void report(StoreId registrar, const Key& key, const Slot& slot);
+  void report_all(const Duty& duty);
   void erase_if_empty(const Key& key);
   void keep_only(Slot& slot, Serial copy);
   void start_draft(Slot& slot, const Order& order);

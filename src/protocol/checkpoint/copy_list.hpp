@@ -21,6 +21,9 @@ struct Segment {
         copies, [&](const Copy& copy) { return copy.serial != 0 && copy.store == store; });
     return found == copies.end() ? nullptr : &*found;
   }
+  const Copy& other_than(StoreId holder) const {
+    return copies[copies[0].serial != 0 && copies[0].store == holder ? 1 : 0];
+  }
   int surviving(const Post& post) const {
     return int{copies[0].survives(post)} + int{copies[1].survives(post)};
   }
@@ -30,8 +33,9 @@ struct CopyList {
   std::vector<Segment> segments;  // none if the name has no checkpoint
   std::int64_t step = 0;
   Time saved_at{};
-  bool lost = false;  // it had one
-  SaveId save;        // also of one that is lost, if that is known
+  bool lost = false;   // it had one
+  SaveId save;         // also of one that is lost, if that is known
+  Serial edition = 0;  // the round that saved or loaded these bytes
 
   bool blank() const { return segments.empty() && !lost; }
   // Of the segment that has fewest.

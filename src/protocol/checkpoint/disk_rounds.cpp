@@ -179,7 +179,7 @@ void Registrar::start_load(const Reply& reply, const std::vector<disk::Location>
   start_round(Phase::kLoading);
   loading_ = locations;
   unreadable_.clear();
-  next_ = {.step = reply.step, .saved_at = post_.now, .save = reply.save};
+  next_ = {.step = reply.step, .saved_at = post_.now, .save = reply.save, .edition = round_};
   for (const auto& [i, member] : call.members) {
     next_.segments.push_back({member.size, {Copy{round_, member.store}}});
     order(member.store, {.verb = Verb::kLoad, .segment = i, .size = member.size},

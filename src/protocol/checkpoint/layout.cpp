@@ -81,6 +81,15 @@ std::set<MachineId> Layout::failed_machines() const {
   return all;
 }
 
+std::vector<StoreId> Layout::all_stores() const {
+  std::vector<StoreId> all;
+  for (MachineId machine = 0; machine < machines(); ++machine) {
+    for (std::uint32_t slot = 0; slot < stores_on(directory_.machine(machine)); ++slot)
+      all.push_back({machine, SlotId{slot}});
+  }
+  return all;
+}
+
 const Layout::Ring& Layout::ring() const {
   if (ring_) return *ring_;
   Ring ring{.stores_before = {0}, .index = std::vector<std::uint32_t>(machines())};

@@ -60,6 +60,7 @@ class Layout {
   }
   bool is_draining(StoreId store) const { return is(store.machine, Readiness::kDraining); }
   std::set<MachineId> failed_machines() const;
+  std::vector<StoreId> all_stores() const;
 
   // The first in the name's line that has not failed.
   Head head(const Name& name) const;

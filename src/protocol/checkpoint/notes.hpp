@@ -99,6 +99,16 @@ struct Result {
   wire::CheckpointResult result;
 };
 
+// What a list says about one copy, so that it can be made again from its holders: see census.cpp.
+struct Listing {
+  Serial edition = 0;
+  SaveId save;
+  std::int64_t step = 0;
+  std::uint64_t segments = 0;
+  Serial other_copy = 0;  // of that segment, if any
+  StoreId other;
+};
+
 // From the registrar, about one segment. Each gets one Answer.
 struct Order {
   static constexpr Topic kTopic = Topic::kOrder;
@@ -110,6 +120,8 @@ struct Order {
     kFetch,     // into the member's window, from `source`
     kWrite,     // the copy `keep` into a pack. The Part to be filled in follows
     kWriteNow,  // the same, for a sync
+    kDoubt,     // that `keep` is still listed, until it is settled on again
+    kReport,    // every segment of the name, in Holdings
     kLoad,      // a copy from a pack. Its Location follows
   };
   Verb verb{};
@@ -123,6 +135,7 @@ struct Order {
   std::uint64_t changes_only = 0;  // since `keep`
   std::uint64_t reach = 0;         // the position in the list's Reach
   SaveId unwritten;                // the save that the store is to await on disk, if any
+  Listing listing;                 // of `keep`
 };
 
 struct Answer {
@@ -138,9 +151,12 @@ struct Answer {
 struct Holding {
   static constexpr Topic kTopic = Topic::kHolding;
   std::uint32_t segment = 0;
-  std::uint32_t settled = 0;
-  std::uint64_t reach = 0;  // these two are from the last Order
+  std::uint32_t is_sure = 0;  // its last Order was to settle
+  Serial settled = 0;
+  std::int64_t size = 0;
+  std::uint64_t reach = 0;  // these three are from the last Order
   SaveId unwritten;
+  Listing listing;
 };
 
 // From the registrar: that save need no longer be awaited.
@@ -169,6 +185,7 @@ struct Replica {
   std::uint32_t segments = 0;
   SaveId save;
   SaveId written;
+  Serial edition = 0;
   Reach reach;
   Reach farthest;             // also covers former successors that may still have a list
   std::uint64_t gave_up = 0;  // see Disk

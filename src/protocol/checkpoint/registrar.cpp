@@ -133,29 +133,12 @@ void Registrar::receive(StoreId from, const Answer& answer) {
   const auto given = awaited_.extract({from, answer.segment});
   if (!given) return;
   if (answer.outcome != Outcome::kDone) return note_failure(from, given.mapped(), answer);
-  if (phase_ != Phase::kFetching || answer.segment >= list_.segments.size()) return;
+  if (answer.segment >= list_.segments.size()) return;
   for (const Copy& copy : list_.segments[answer.segment].copies) {
     const Holder holder{copy.store, answer.segment};
-    if (can_restore_without(holder)) awaited_.erase(holder);
+    if (given.mapped().verb == Order::Verb::kDoubt ? copy.serial != 0 : can_restore_without(holder))
+      awaited_.erase(holder);
   }
-}
-
-void Registrar::receive(StoreId from, const Holding& holding) {
-  if (!leading_) return;
-  unsettled_.emplace(from, holding.segment);
-  if (!list_.segments.empty() || !drops_.empty() || phase_ == Phase::kDropping ||
-      dropped_.contains({from, holding.segment})) {
-    return;
-  }
-  // Beyond the list's reach, this store cannot tell whether even a draft had been committed.
-  const bool is_beyond =
-      std::ranges::count(post_.layout.within(name_, {holding.reach, kMostMachines}), post_.self) ==
-      0;
-  const SaveId missed = is_beyond ? holding.unwritten : SaveId{};
-  if (missed <= list_.save && (holding.settled == 0 || list_.lost)) return;
-  // Every store that had the list has failed.
-  commit({.step = -1, .saved_at = post_.now, .lost = true, .save = missed});
-  announce(0);
 }
 
 void Registrar::machines_changed() {
@@ -191,6 +174,7 @@ void Registrar::set_list(CopyList list) {
 }
 
 void Registrar::commit(CopyList list) {
+  found_.clear();
   unsettle_all();
   unsettled_.merge(std::exchange(former_holders_, {}));
   set_list(std::move(list));
@@ -250,6 +234,7 @@ void Registrar::send_replica(StoreId store) {
                        static_cast<std::uint32_t>(list_.segments.size()),
                        list_.save,
                        written_,
+                       list_.edition,
                        reach_,
                        farthest_,
                        post_.disk != nullptr && post_.disk->gave_up,
@@ -285,7 +270,7 @@ void Registrar::receive(StoreId from, const Replica& replica, Bytes part) {
   if (replica.is_dropping != 0 && post_.disk != nullptr) dropping_ = replica.dropping;
   set_list({std::move(segments), replica.step,
             post_.now - std::clamp<Time>(Time(replica.age), 0s, Time::max() / 2), replica.lost != 0,
-            replica.save});
+            replica.save, replica.edition});
   written_ = replica.written;
   reach_ = replica.reach;
   farthest_ = replica.farthest;

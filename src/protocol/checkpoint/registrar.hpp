@@ -5,7 +5,7 @@
 // registrar has been its successor, and takes over in the same way.
 //
 // registrar.cpp follows calls, failures and successors. rounds.cpp saves, restores and copies
-// again. disk_rounds.cpp writes, syncs and loads.
+// again. disk_rounds.cpp writes, syncs and loads. census.cpp makes a lost list again.
 #pragma once
 
 #include "protocol/checkpoint/term_state.hpp"
@@ -85,6 +85,14 @@ class Registrar : TermState {
   void start_restore(const Call& call);
   void continue_restore();
   void note_failure(StoreId store, const Order& order, const Answer& answer);
+
+  // census.cpp
+  void cast_doubt();
+  bool is_beyond_reach(const Holding& holding) const;
+  bool needs_census() const;
+  void start_census();
+  void finish_census();
+  void note_lost(const Holding& holding);
 
   // disk_rounds.cpp
   bool is_unwritten() const { return list_.save && list_.save != written_; }

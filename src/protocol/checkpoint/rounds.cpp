@@ -19,6 +19,9 @@ void Registrar::advance() {
       case Phase::kIdle:
         if (!start_something()) return;
         break;
+      case Phase::kCensus:
+        finish_census();
+        break;
       case Phase::kSaving:
         continue_save();
         break;
@@ -56,6 +59,10 @@ bool Registrar::start_something() {
     // The folder first, or a restore could bring back what memory has dropped.
     ask(Request::Verb::kDrop);
     phase_ = Phase::kAsking;
+    return true;
+  }
+  if (needs_census()) {
+    start_census();
     return true;
   }
   if (!unsettled_.empty()) {
@@ -133,9 +140,15 @@ void Registrar::order(StoreId store, Order order, Bytes tail) {
   order.serial = round_;
   order.call = serving_;
   order.keep = listed(store, order.segment);
+  if (order.keep != 0) {
+    const Copy& other = list_.segments[order.segment].other_than(store);
+    order.listing = {list_.edition,         list_.save,   list_.step,
+                     list_.segments.size(), other.serial, other.store};
+  }
   order.reach = reach_.position;
   order.unwritten = awaited_by(store, order);
-  if (order.verb == Verb::kBegin || order.verb == Verb::kCopy || order.verb == Verb::kLoad) {
+  if (order.verb == Verb::kBegin || order.verb == Verb::kCopy || order.verb == Verb::kLoad ||
+      order.verb == Verb::kDoubt) {
     unsettled_.emplace(store, order.segment);
   }
   awaited_.emplace(Holder{store, order.segment}, order);
@@ -220,7 +233,7 @@ void Registrar::pass_over_silent_holders() {
 
 void Registrar::start_save(const Call& call) {
   start_round(Phase::kSaving);
-  next_ = {.step = call.step};
+  next_ = {.step = call.step, .edition = round_};
   if (post_.disk != nullptr) next_.save = {post_.disk->job, round_};
   done_.assign(call.size, false);
   full_.clear();
@@ -230,6 +243,7 @@ void Registrar::start_save(const Call& call) {
     order(member.store,
           {.verb = Verb::kBegin, .segment = i, .size = member.size, .changes_only = has_base});
   }
+  cast_doubt();
 }
 
 // If the last checkpoint has a copy at the member, the holder of its other copy needs only the
@@ -238,8 +252,7 @@ std::optional<StoreId> Registrar::holder_of_base(std::uint32_t segment) {
   const auto& [size, copies] = next_.segments[segment];
   const StoreId member = copies[0].store;
   if (listed(member, segment) == 0 || list_.segments[segment].size != size) return std::nullopt;
-  const auto& last = list_.segments[segment].copies;
-  const Copy& other = last[last[0].serial != 0 && last[0].store == member ? 1 : 0];
+  const Copy& other = list_.segments[segment].other_than(member);
   return other.survives(post_) ? std::optional(other.store) : std::nullopt;
 }
 

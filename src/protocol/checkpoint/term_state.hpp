@@ -29,6 +29,7 @@ class TermState {
   // What the last round was for.
   enum class Phase : std::uint8_t {
     kIdle,
+    kCensus,
     kSaving,
     kCommitting,
     kRepairing,
@@ -80,6 +81,9 @@ class TermState {
   std::set<Holder> unsettled_;  // may hold something that is not listed
   CopyList next_;
   std::vector<bool> done_;  // segments that are fetched, or that are complete without a partner
+
+  bool has_had_census_ = false;
+  std::map<Holder, Holding> found_;  // for it
 
   std::optional<Time> review_at_;  // of how many copies are left
   std::uint64_t repairs_ = 0;
