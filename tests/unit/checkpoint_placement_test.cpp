@@ -70,6 +70,37 @@ TEST(CheckpointPlacement, LetsAllButTwoMachinesDrainTogether) {
   }
 }
 
+TEST(CheckpointPlacement, DrainsAHostHoweverOftenHostsHaveLeftAndReturned) {
+  for (int seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, 6, 2, {900, 900}, nullptr, {"a", "b", "c", "a", "b", "c"});
+    std::array<MachineId, 6> hosts{0, 1, 2, 3, 4, 5};
+    const auto work = [&] {
+      const Rank first = 2 * hosts.at(story.below(6));
+      story.below(6) == 0 ? story.drop(first) : story.save(1, first);
+      story.run(static_cast<int>(story.below(150)));
+    };
+    for (int step = 1; step < 12; ++step, work()) {
+      const std::size_t host = story.below(6);
+      const std::size_t fault = story.below(4);
+      if (fault < 3) {
+        fault == 0 ? story.expel(hosts[host]) : story.crash(hosts[host]);
+        if (fault == 2) story.crash(hosts[(host + 3) % 6]);
+      } else {
+        story.set_readiness(hosts[host], Readiness::kDraining);
+        work();
+        story.run();
+        story.pass_time(timing::kCopyAgainAfter);
+        story.run();
+        ASSERT_TRUE(story.leave_if_drained(hosts[host])) << "step " << step;
+      }
+      work();
+      hosts[host] = story.join(hosts[host]);
+      if (fault == 2) hosts[(host + 3) % 6] = story.join(hosts[(host + 3) % 6]);
+    }
+  }
+}
+
 TEST(CheckpointPlacement, KeepsCopiesOnADrainingMachineWithoutTwoOthers) {
   Story story(1, 3, 1, {900});
   ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);

@@ -13,6 +13,7 @@ using State = ModelCall::Member::State;
 
 Job job_of(MachineId machines, Rank ranks_each, const std::vector<std::string>& domains) {
   Job job{std::vector<MachineEntry>(machines)};
+  for (MachineId id = 0; id < machines; ++id) job.machines[id].name = std::to_string(id);
   for (std::size_t i = 0; i < domains.size(); ++i) job.machines.at(i).domain = domains[i];
   for (Rank rank = 0; rank < machines * ranks_each; ++rank) {
     job.machine_of.push_back(rank / ranks_each);
@@ -278,10 +279,11 @@ void CheckpointWorld::set_readiness(MachineId machine, Readiness readiness) {
   });
 }
 
-MachineId CheckpointWorld::join() {
+MachineId CheckpointWorld::join(std::optional<MachineId> as) {
   const auto machine = static_cast<MachineId>(directory_.machines());
   MachineEntry entry;
   entry.name = std::to_string(machine);
+  if (as) entry = directory_.machine(*as);
   entry.slots = ranks_each_;
   directory_.add_machine(entry);
   directory_.add_world({.slots = {{machine, SlotId{}, ranks_each_}}});

@@ -67,8 +67,8 @@ class CheckpointWorld {
   void tell_only(const std::set<MachineId>& hearers, MachineId machine, MachineState state);
   void kill(Rank rank);
   void set_readiness(MachineId machine, Readiness readiness);
-  // It is established at some step once the stores allow that.
-  MachineId join();
+  // It is established at some step once the stores allow that. It may be a lost machine's host.
+  MachineId join(std::optional<MachineId> as = {});
   // Returns whether it has left.
   bool leave_if_drained(MachineId machine);
   // Changes one field of a record that is under way between two stores.
