@@ -68,6 +68,8 @@ protocol::checkpoint::Block allocate_for_copies(std::size_t bytes) {
   if (below < alignment) munmap(low + below + whole_pages(bytes), alignment - below);
   madvise(low + below, bytes, MADV_HUGEPAGE);
   madvise(low + below, bytes, MADV_DONTDUMP);
+  // Many stores fill their blocks by turns, and may_take() sees only the pages that are in use.
+  for (std::size_t at = 0, page = whole_pages(1); at < bytes; at += page) low[below + at] = {};
   return {low + below, [bytes](std::byte* block) { munmap(block, bytes); }};
 }
 
