@@ -88,6 +88,7 @@ class ModelRank {
   void begin_epoch();
   void open_epoch();
   void revoke(ContextId choice);
+  void send_bulk(Rank target);
   void begin_work();
   void announce();
   void work();
@@ -124,6 +125,7 @@ class ModelRank {
   void take_up_last();
   void unlock();
   void unwind();
+  void stop_waiting(const std::optional<wire::Sync>& sync);
   void hear_intent_news(const wire::IntentNews& news);
 
   // model_gate.cpp

@@ -7,6 +7,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/creation/newborn.hpp"
+#include "mpi/memory/forks.hpp"
 #include "mpi/rma/creation_hook.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/pending_saves.hpp"
@@ -34,11 +35,20 @@ Tally combine(const Tally& lower, const Tally& higher) {
   return both;
 }
 
+wire::SharedBlock shared_block_of(const Window& window) {
+  if (window.regions)
+    return {window.regions->log_offset(), whole_pages(sizeof(wire::RegionLog)), 1};
+  if (window.flavor != MPI_WIN_FLAVOR_SHARED) return {};
+  memory::share_with_children();
+  return {window.block->offset(), static_cast<std::uint64_t>(window.block->size()),
+          static_cast<std::uint64_t>(window.comm->size())};
+}
+
 // Returns an errno value.
 int offer(const Window& window, wire::Backing backing, std::uint64_t place) {
   const std::uint64_t mark = memory::program_mark();
   port::tell_engine(wire::Expose{window.comm->context, backing, place, window.size, window.unit,
-                                 mark, value_of(window.base)});
+                                 mark, value_of(window.base), shared_block_of(window)});
   return port::await_done();
 }
 
@@ -105,9 +115,7 @@ Window& create(int flavor, MPI_Aint size, MPI_Aint unit, MPI_Info info, MPI_Comm
   listen();
   auto window = std::make_shared<Window>();
   window->flavor = flavor;
-  if (flavor == MPI_WIN_FLAVOR_CREATE || flavor == MPI_WIN_FLAVOR_DYNAMIC) {
-    window->owner = port::python::owner_of(handle, port::python::Class::kWindow);
-  }
+  window->owner = port::python::owner_of(handle, port::python::Class::kWindow);
   std::size_t alignment = 1;
   std::optional<Error> error;
   attempt(error, [&] {

@@ -55,6 +55,9 @@ struct Window {
   void open(Access& access, wire::Mode mode) {
     opened.push_back(&access);
     access.open(mode, mode != wire::Mode::kActive && is_direct(access.target));
+    if (intent->has_stopped_waiting()) [[unlikely]] {
+      if (const auto sync = access.epoch.stop_waiting()) port::post(access.peer, *sync);
+    }
   }
   void close(Access& access);
   void close_all();
@@ -75,7 +78,7 @@ struct Window {
   MPI_Win handle = MPI_WIN_NULL;
   int flavor = 0;
   int model = MPI_WIN_UNIFIED;
-  port::python::Owner owner;  // of the program's memory
+  port::python::Owner owner;  // null unless mpi4py has made the window
   void* base = nullptr;
   MPI_Aint size = 0;
   int unit = 1;

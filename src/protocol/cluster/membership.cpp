@@ -215,6 +215,14 @@ void Membership::woke(Time slept, Time now) { parts_->gossip.woke(slept, now); }
 
 void Membership::excused(MachineId machine, Time now) { parts_->gossip.excuse(machine, now); }
 
+void Membership::set_path_full(bool is_full, Time /*now*/) {
+  parts_->gossip.set_path_full(is_full);
+}
+
+bool Membership::is_behind_full_path(MachineId machine) const {
+  return parts_->gossip.detector().is_behind_full_path(machine);
+}
+
 void Membership::join_round(Time now) { parts_->gossip.join_round(now); }
 
 MachineState Membership::state(MachineId machine) const {
@@ -398,6 +406,15 @@ void Membership::admit(std::uint64_t token, const MachineEntry& entry, Time now)
   parts_->review_admissions();
   if (parts_->termination.is_running()) parts_->gossip.propose(now);
   parts_->settle(now);
+}
+
+void Membership::announce_replaced(MachineId machine, Time now) {
+  parts_->gossip.learn({cluster::NewsItem::Kind::kResigned, machine}, now);
+  parts_->settle(now);
+}
+
+bool Membership::may_be_over() const {
+  return !is_running() || parts_->first.judge.progress().ended[parts_->self];
 }
 
 Welcome Membership::welcome(MachineId machine) { return parts_->gossip.welcome(machine); }
