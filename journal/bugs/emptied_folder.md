@@ -6,8 +6,8 @@
 
 **Cause.** A job knew its folder only by that number.
 
-**Fix.** Each machine notes the catalog's random number when it starts. It writes no pack, commits nothing and deletes nothing while the folder has another.
+**Fix.** A job writes no pack, commits nothing and deletes nothing once its owner's file is gone. A first fix compared the catalog's random number instead. A tester (a model) broke that by putting a backup of the same folder back.
 
-**Cost.** One read of 24 bytes for each pack, and two for each batch.
+**Cost.** One more `open` for each pack, and two for each batch. Deleting a living job's `job-` file now stops its writing.
 
 **Test.** `ChangeNothingOfAJobThatBeganAfterTheFolderWasEmptied`.

@@ -10,6 +10,6 @@
 
 **Not chosen.** Holding the ranks until the job's own last writes would hold them until every spawned world had ended.
 
-**Cost.** Under `srun`, the last writes no longer overlap with what the program does after `MPI_Finalize`. If they fail, the job says so, but a task that calls `_exit` still sets its own status.
+**Cost.** Under `srun`, the last writes no longer overlap with what the program does after `MPI_Finalize`. If they fail, that rank exits with 1 at the end of `MPI_Finalize`, and does not run the rest of its program. The first version left that to the job's status, and a tester (a model) showed that `_exit(0)` then hid a full disk.
 
-**Test.** `checkpoints/srun_quick_exit`.
+**Test.** `checkpoints/srun_quick_exit`, also with `full`.

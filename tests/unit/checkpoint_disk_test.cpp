@@ -437,8 +437,12 @@ TEST(CheckpointFolders, ChangeNothingOfAJobThatBeganAfterTheFolderWasEmptied) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Site site(seed, 4);
     Story& job = site.job;
+    ModelFiles::Nodes backup = site.folder.nodes;
+    backup.erase("writer-1-0");
+    job.make_owner_file("job-1-first");
     site.save_and_sync(1);
     for (const std::string& name : site.folder.list()) site.folder.remove(name);
+    if (seed % 4 < 2) site.folder.nodes = backup;
     Story later(seed, 4, 2, kSizes, &site.folder);
     for (const std::int64_t step : {5, 6}) {
       ASSERT_EQ(later.finish(later.save(step)), Outcome::kDone);

@@ -326,6 +326,11 @@ bool CheckpointWorld::has_given_up() const {
       disks_, [&](const ModelDisk& each) { return !lost_[each.machine] && each.gave_up; });
 }
 
+void CheckpointWorld::make_owner_file(const std::string& file) {
+  disks_.at(0).files.create(file);
+  for (ModelDisk& each : disks_) each.owner_file = file;
+}
+
 void CheckpointWorld::crash(MachineId machine) {
   crashed_[machine] = lost_[machine] = true;
   for (auto& [pair, queue] : queues_) {

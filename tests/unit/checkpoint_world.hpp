@@ -59,6 +59,8 @@ class CheckpointWorld {
   int run(int most = 1'000'000);
   void pass_time(Time time);
 
+  // As the launcher does, before any call.
+  void make_owner_file(const std::string& file);
   void crash(MachineId machine);
   void silence(MachineId machine, bool silent);
   // It runs on, and reaches those that have not yet heard.

@@ -1,5 +1,7 @@
 #include "launch/folder/checkpoint_folder.hpp"
 
+#include <thread>
+
 #include "base/format.hpp"
 #include "engine/disk/disk_threads.hpp"
 #include "protocol/disk/catalog_writer.hpp"
@@ -35,16 +37,15 @@ CheckpointFolder::CheckpointFolder(const Plan& plan, MachineId self, const Say& 
                               {disk::next_job_number, std::bind_front(open_catalog, say)})) {}
 
 protocol::checkpoint::Disk& CheckpointFolder::start_disk() {
-  disk_ = new engine::DiskThreads(claim_.folder(), claim_.hold(), self_, slots_);
-  return *disk_;
-}
-
-void CheckpointFolder::show_life(Time now) {
-  if (now < show_life_at_ || !showing_.expired()) return;
-  show_life_at_ = now + kConfirmEvery;
-  const auto claim = std::make_shared<const FolderClaim*>(&claim_);
-  showing_ = claim;
-  disk_->start([claim] { (*claim)->show_life(); }, 0s);
+  auto* disk = new engine::DiskThreads(claim_.folder(), claim_.hold(), self_, slots_);
+  disk->owner_file = claim_.own_file();
+  // The disk's own threads may all be busy with a restore.
+  std::thread([&claim = claim_, leads = leads_] {
+    for (;; std::this_thread::sleep_for(kConfirmEvery)) {
+      if (leads->exchange(false)) claim.show_life();
+    }
+  }).detach();
+  return *disk;
 }
 
 }  // namespace tidelock::launch

@@ -1,8 +1,8 @@
 // One machine's hold on the folder of `--checkpoint-dir`.
 #pragma once
 
-#include "engine/disk/disk_threads.hpp"
 #include "launch/folder/folder_claim.hpp"
+#include "protocol/checkpoint/disk.hpp"
 
 namespace tidelock::launch {
 
@@ -14,17 +14,15 @@ class CheckpointFolder {
   // After the roll call. The result lasts as long as the process.
   protocol::checkpoint::Disk& start_disk();
   // For the first live machine of a majority, at each tick.
-  void show_life(Time now);
+  void show_life() { *leads_ = true; }
   FolderClaim& claim() { return claim_; }
   void release() { claim_.release(); }
 
  private:
   const MachineId self_;
   const std::size_t slots_;
-  FolderClaim& claim_;  // lasts as long as the process, since a disk thread may be stuck in it
-  engine::DiskThreads* disk_ = nullptr;
-  Time show_life_at_{};
-  std::weak_ptr<void> showing_;  // expires once that is done
+  FolderClaim& claim_;  // lasts as long as the process, since a thread may be stuck in it
+  std::shared_ptr<std::atomic<bool>> leads_ = std::make_shared<std::atomic<bool>>();
 };
 
 }  // namespace tidelock::launch

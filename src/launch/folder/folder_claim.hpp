@@ -38,6 +38,7 @@ class FolderClaim {
   void find_run(const Key& run);
   // Returns the job's number. It comes after the roll call.
   std::uint32_t hold();
+  const std::string& own_file() const { return own_file_; }
   // Changes the date of the owner's file. It blocks, and any thread may call it.
   void show_life() const;
   // The job is over, so the next need not ask after it. It waits a second at most.

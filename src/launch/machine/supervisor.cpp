@@ -90,7 +90,7 @@ class MachineSupervisor final : public engine::Supervisor {
     ranks_.tick(now);
     if (attempts_) attempts_->tick();
     desk_->tick(now);
-    if (folder_ && events_.is_first_live() && events_.has_majority()) folder_->show_life(now);
+    if (folder_ && events_.is_first_live() && events_.has_majority()) folder_->show_life();
     if (const auto ending = ensemble_ != nullptr ? ensemble_->tick(now) : std::nullopt)
       engine_->abort_job({ending->status, ending->reason});
     send_events();

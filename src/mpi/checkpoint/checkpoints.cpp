@@ -3,7 +3,6 @@
 #include <mpi-ext.h>
 
 #include <bit>
-#include <list>
 
 #include "base/memory_limits.hpp"
 #include "mpi/binding/api.hpp"
@@ -264,16 +263,22 @@ bool is_first_survivor(const Group& group) {
 
 }  // namespace
 
-// The job's last writes report what has failed here.
-void sync_last_saves() {
-  std::list<CheckpointCall> calls;
+std::optional<Error> sync_last_saves() {
+  std::map<Name, CheckpointCall> calls;
   for (const auto& [name, group] : std::exchange(savers, {})) {
     if (!is_first_survivor(*group)) continue;
-    calls.emplace_back(
-        wire::CheckpointCall{.call = fresh_contexts(1), .task = Task::kSync, .name = name});
+    calls.try_emplace(
+        name, wire::CheckpointCall{.call = fresh_contexts(1), .task = Task::kSync, .name = name});
   }
-  std::optional<Error> ignored;
-  for (CheckpointCall& call : calls) attempt(ignored, [&] { call.await(nullptr); });
+  std::optional<Error> error;
+  for (auto& each : calls) {
+    std::optional<Error> cut_off;  // the majority sees to the save
+    Outcome outcome = Outcome::kDone;
+    attempt(cut_off, [&] { outcome = each.second.await(nullptr).outcome; });
+    if (outcome == Outcome::kNoSpace || outcome == Outcome::kFileError)
+      attempt(error, [&] { check(outcome, each.first); });
+  }
+  return error;
 }
 
 }  // namespace tidelock::mpi::checkpoint

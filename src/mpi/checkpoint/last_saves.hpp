@@ -1,10 +1,15 @@
 // What MPI_Finalize does about the checkpoints that this rank has saved.
 #pragma once
 
+#include <optional>
+
+#include "mpi/core/error.hpp"
+
 namespace tidelock::mpi::checkpoint {
 
 // If srun started the rank, waits until they are on disk or cannot be written. Slurm kills the
 // engine as soon as the node's tasks have gone, and nothing holds up a task that calls _exit().
-void sync_last_saves();
+// For the same reason, an error that this returns must end the rank, or the job might succeed.
+std::optional<Error> sync_last_saves();
 
 }  // namespace tidelock::mpi::checkpoint

@@ -180,7 +180,7 @@ void Finalize() {
   // Delete callbacks come first, because they may still use windows.
   message::finish();
   rma::await_saves();
-  checkpoint::sync_last_saves();
+  const std::optional<Error> unwritten = checkpoint::sync_last_saves();
   rma::finish();
   message::Departure departure;
   const message::EndOfSends end_of_sends;
@@ -191,6 +191,7 @@ void Finalize() {
   message::connections::await_partings();
   if (is_connected) leave_callers();
   phase = Phase::kFinalized;
+  if (unwritten) end_job(1, formatted("the last save is not on disk: {}", unwritten->what()));
 }
 
 void Abort(MPI_Comm /*comm*/, int errorcode) {

@@ -117,7 +117,7 @@ Cataloguer::Cataloguer(Post& post, std::uint32_t term)
     : post_(post),
       books_(std::make_shared<Books>(
           Books{post.disk->files, post.disk->job,
-                CatalogWriter(post.disk->files, {post.disk->job, term}, post.disk->mark)})) {
+                CatalogWriter(post.disk->files, {post.disk->job, term}, post.disk->owner_file)})) {
   start_batch();
 }
 

@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "protocol/disk/contents.hpp"
+
 namespace tidelock::protocol::checkpoint {
 namespace {
 
@@ -79,8 +81,7 @@ void Disk::write_pack(const Writes& writes) {
   std::vector<disk::Location> locations(writes.size(), {.pack = id});
   Outcome outcome = Outcome::kDone;
   try {
-    if (has_other_mark(files, mark))
-      throw disk::FileError(files.path_of(""), disk::FileError::kTakenOver);
+    require_owner(files, owner_file);
     disk::PackWriter pack(files, id);
     for (const auto& write : writes) add_segment(pack, write->image);
     locations = pack.finish();

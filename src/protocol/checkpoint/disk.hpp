@@ -8,7 +8,6 @@
 #include <mutex>
 
 #include "protocol/checkpoint/image.hpp"
-#include "protocol/disk/contents.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -27,9 +26,8 @@ class Disk {
     std::function<void(Write&)> done;  // in the store
   };
 
-  // It reads the folder.
   Disk(disk::Files& its_files, std::uint32_t its_job, MachineId self)
-      : files(its_files), job(its_job), mark(read_mark(its_files)), self_(self) {}
+      : files(its_files), job(its_job), self_(self) {}
 
   void write(Write write);
   // `task` may block. What it returns is run in the store of `host`.
@@ -43,7 +41,7 @@ class Disk {
 
   disk::Files& files;
   const std::uint32_t job;  // its number in the folder
-  const disk::FolderMark mark;
+  std::string owner_file;   // see disk::require_owner(). It is set before any store is made
   // The job has been warned of its end, so no save waits for others to be written with it.
   std::atomic<bool> hurried = false;
   // Every rank has finalized. A save that then cannot be written is given up, and fails the job.

@@ -92,10 +92,4 @@ Catalog decode(Bytes bytes, const std::string& path) {
   return catalog;
 }
 
-std::uint64_t peek_at_folder(Files::Input& catalog) {
-  Head head;
-  catalog.read(sizeof(Start), std::as_writable_bytes(std::span(&head, 1)));
-  return head.folder;
-}
-
 }  // namespace tidelock::protocol::disk

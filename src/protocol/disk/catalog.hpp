@@ -46,7 +46,5 @@ struct Catalog {
 std::vector<std::byte> encode(const Catalog& catalog);
 // Throws FileError, which names `path`.
 Catalog decode(Bytes bytes, const std::string& path);
-// Reads only Catalog::folder, and does not check it. Throws FileError.
-std::uint64_t peek_at_folder(Files::Input& catalog);
 
 }  // namespace tidelock::protocol::disk

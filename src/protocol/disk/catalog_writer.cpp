@@ -34,7 +34,6 @@ std::uint32_t next_job_number(Files& files) {
 // Throws if there is a later one. The last tenure's subfolder is never removed.
 std::vector<Tenure> CatalogWriter::earlier_tenures() {
   std::vector<Tenure> earlier;
-  if (has_other_mark(files_, mark_)) right_ = Right::kPassedToOtherJob;
   for (const std::string& name : files_.list()) {
     const Tenure other = tenure_named(name).value_or(tenure_);
     if (other < tenure_) earlier.push_back(other);
@@ -43,6 +42,7 @@ std::vector<Tenure> CatalogWriter::earlier_tenures() {
                       other.job == tenure_.job ? Right::kPassedOnInJob : Right::kPassedToOtherJob);
   }
   if (right_ != Right::kHeld) throw FileError(files_.path_of(""), FileError::kTakenOver);
+  require_owner(files_, owner_file_);
   return earlier;
 }
 
@@ -75,7 +75,7 @@ void CatalogWriter::open() {
   files_.sync_names();
 
   Contents contents = read_contents(files_);
-  if (contents.is_new()) return replace({.folder = mark_ ? *mark_ : files_.random_number()});
+  if (contents.is_new()) return replace({.folder = files_.random_number()});
   if (!contents.catalog) throw FileError(contents.errors.begin()->second);
   for (const auto& [name, error] : contents.errors) {
     warnings_.push_back(formatted("{}, but the other copy is whole", error.what()));
@@ -142,7 +142,7 @@ void CatalogWriter::replace(Catalog next) {
 }
 
 void CatalogWriter::sweep(const std::function<bool(const PackId&)>& is_spent) {
-  if (has_other_mark(files_, mark_)) return;  // that job's packs may have the names of this one's
+  require_owner(files_, owner_file_);
   for (const std::string& name : files_.list()) {
     const auto pack = pack_named(name);
     if (!pack || listed_.contains(*pack)) continue;

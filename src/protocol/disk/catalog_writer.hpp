@@ -25,9 +25,8 @@ class CatalogWriter {
     std::optional<Entry> entry;
   };
 
-  // `mark` is what the folder had when the job took it.
-  CatalogWriter(Files& files, Tenure tenure, FolderMark mark = {})
-      : files_(files), tenure_(tenure), mark_(mark) {}
+  CatalogWriter(Files& files, Tenure tenure, std::string owner_file = {})
+      : files_(files), tenure_(tenure), owner_file_(std::move(owner_file)) {}
 
   // Takes the folder over, unless it has. A new one gets its first catalog. Throws FileError.
   void open();
@@ -54,7 +53,7 @@ class CatalogWriter {
 
   Files& files_;
   const Tenure tenure_;
-  const FolderMark mark_;
+  const std::string owner_file_;
   Right right_ = Right::kHeld;
   std::optional<Catalog> catalog_;
   std::vector<std::byte> stored_;       // catalog_, if it has been synced in both copies

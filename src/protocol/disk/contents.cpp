@@ -37,22 +37,8 @@ Contents read_contents(Files& files) {
   return contents;
 }
 
-FolderMark read_mark(Files& files) try {
-  const Contents contents = read_contents(files);
-  return contents.catalog ? FolderMark(contents.catalog->folder) : std::nullopt;
-} catch (const FileError&) {
-  return std::nullopt;
-}
-
-bool has_other_mark(Files& files, FolderMark mark) {
-  const auto seems_same = [&] {
-    try {
-      return peek_at_folder(*files.open(kCatalogNames[0])) == mark;
-    } catch (const FileError&) {
-      return false;
-    }
-  };
-  return mark && !seems_same() && read_mark(files).value_or(*mark) != *mark;
+void require_owner(Files& files, const std::string& owner_file) {
+  if (!owner_file.empty()) files.open(owner_file);
 }
 
 // It is opened, since a list of names may come from a cache.

@@ -19,12 +19,9 @@ struct Contents {
 // Throws FileError if the folder cannot be listed, or is from a later release.
 Contents read_contents(Files& files);
 
-// Catalog::folder, or none if no copy can be read. A folder that is emptied gets another from the
-// next job, which may have the number of a job that still writes there.
-using FolderMark = std::optional<std::uint64_t>;
-FolderMark read_mark(Files& files);
-// It reads little, unless the answer may be yes.
-bool has_other_mark(Files& files, FolderMark mark);
+// Throws FileError if the job's own file is gone. A folder that was emptied or put back from a
+// backup may then have another job with the same number. An empty name asks for nothing.
+void require_owner(Files& files, const std::string& owner_file);
 
 // Finds out whether packs are there, at their full length. It looks at each only once.
 class PackCheck {

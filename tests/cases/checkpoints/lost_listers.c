@@ -23,8 +23,8 @@ int main(int argc, char** argv) {
   MPI_Gather(&own, 1, MPI_INT, groups, 1, MPI_INT, saver, MPI_COMM_WORLD);
   if (rank == saver) {
     *state = 42;
-    MPIX_Win_checkpoint(win, "a", 7);
-    MPIX_Win_restore(win, "a", &step); /* so both holders know that the save is over */
+    MPIX_Win_checkpoint(win, "c", 7);
+    MPIX_Win_restore(win, "c", &step); /* so both holders know that the save is over */
     for (int i = 0; i < MACHINES; i++)
       if (i != rank && !strchr(argv[2], '0' + i)) kill(-groups[i], SIGSTOP);
     for (int turn = 1; turn <= MACHINES; turn++) { /* its own comes last */
@@ -38,7 +38,7 @@ int main(int argc, char** argv) {
         MPI_Recv(NULL, 0, MPI_INT, i, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     *state = 0;
     MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
-    int error = MPIX_Win_restore(win, "a", &step);
+    int error = MPIX_Win_restore(win, "c", &step);
     printf("restored=%s\n", !error && step == 7 && *state == 42 ? "7" : "none");
   }
   MPI_Win_free(&win);
