@@ -392,6 +392,26 @@ TEST(CheckpointFolders, KeepTheLastSyncedWheneverANewPackIsDeleted) {
   EXPECT_GT(failed, 15);
 }
 
+TEST(CheckpointFolders, WriteEveryNameAgainThatSharedALostPack) {
+  Site site(1, 3, {100});
+  Story& job = site.job;
+  for (const char* name : {"b", "a"}) {
+    job.name = Name::of(name);
+    ASSERT_EQ(job.finish(job.save(1)), Outcome::kDone);
+  }
+  job.pass_time(timing::kWriteEvery);
+  for (const bool is_gathering : {true, false}) {
+    job.disk_is_stuck = is_gathering;
+    job.run();
+  }
+  ASSERT_EQ(site.packs().size(), 1);
+  site.folder.remove(name_of(*site.packs().begin()));
+  ASSERT_EQ(job.finish(job.sync(0)), Outcome::kFileError);
+  site.close();
+  job.name = Name::of("b");
+  EXPECT_EQ(site.step_after_power_cut(), 1);
+}
+
 TEST(CheckpointFolders, KeepANameWhoseDropHasFailed) {
   int refused = 0;
   for (int seed = 0; seed < 120; ++seed) {

@@ -28,13 +28,23 @@ Block BlockPool::take(std::size_t bytes, const Allocate& allocate) {
   }
   if (!block) block = allocate(size);
   while (!block && free_spare() != 0) block = allocate(size);
-  if (!block || size < kGrain) return block;
+  if (block && size < kGrain) return block;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!block) {
+      short_at_ = now_;
+      used_when_short_ = used_bytes_;
+      return nullptr;
+    }
+    used_bytes_ += size;
+  }
   const auto give_back = [pool = weak_from_this(), block, size](std::byte*) mutable {
     const auto kept = pool.lock();
     if (!kept) return;
     const std::lock_guard lock(kept->mutex_);
     kept->spares_[size].push_back({std::move(block), kept->now_});
     kept->spare_bytes_ += size;
+    kept->used_bytes_ -= size;
   };
   return {block.get(), give_back};
 }
@@ -58,6 +68,12 @@ std::size_t BlockPool::free_spare() { return free_oldest(Time::max()); }
 std::size_t BlockPool::spare_bytes() {
   const std::lock_guard lock(mutex_);
   return spare_bytes_;
+}
+
+bool BlockPool::may_have_room(std::size_t bytes) {
+  const std::lock_guard lock(mutex_);
+  return !short_at_ || now_ - *short_at_ >= timing::kBlocksKeptInBackground ||
+         used_bytes_ + bytes <= used_when_short_;
 }
 
 void BlockPool::note_background_save() {

@@ -24,6 +24,8 @@ class BlockPool : public std::enable_shared_from_this<BlockPool> {
   // Returns its size, or 0 if there is none.
   std::size_t free_spare();
   std::size_t spare_bytes();
+  // False if memory has lately run short, at less than is now in use plus `bytes`.
+  bool may_have_room(std::size_t bytes);
   void note_background_save();
   // Frees some of those that have waited in vain.
   void tick(Time now, bool is_memory_short);
@@ -40,6 +42,9 @@ class BlockPool : public std::enable_shared_from_this<BlockPool> {
   std::mutex mutex_;
   std::map<std::size_t, std::deque<Spare>> spares_;  // by size, and then by age
   std::size_t spare_bytes_ = 0;
+  std::size_t used_bytes_ = 0;
+  std::size_t used_when_short_ = 0;
+  std::optional<Time> short_at_;
   Time now_{};
   std::optional<Time> background_save_at_;
 };

@@ -30,6 +30,7 @@ struct Cataloguer::Batch {
 
   CatalogWriter::Right right{};
   bool has_catalog = false;
+  bool lacks_pack = false;
   std::vector<std::string> warnings;
   std::string trouble;
 };
@@ -50,6 +51,7 @@ struct Cataloguer::Books {
       item.entry = listed(item.name);
       if (is_check) check(packs, item, batch);
     }
+    if (batch.lacks_pack && catalog != nullptr) add_damaged(*catalog, packs, batch);
     batch.right = writer.right();
     batch.has_catalog = catalog != nullptr;
     batch.warnings = writer.take_warnings();
@@ -95,7 +97,18 @@ struct Cataloguer::Books {
   static void check(disk::PackCheck& packs, Item& item, Batch& batch) {
     if (!item.entry) return;
     const Outcome outcome = batch.attempt([&] { packs.require(*item.entry); });
-    if (outcome != Outcome::kDone) item.outcome = outcome;
+    if (outcome == Outcome::kDone) return;
+    item.outcome = outcome;
+    batch.lacks_pack = true;
+  }
+
+  // Names share packs, so the registrars of others must hear of it too.
+  static void add_damaged(const disk::Catalog& catalog, disk::PackCheck& packs, Batch& batch) {
+    for (const auto& [name, entry] : catalog.entries) {
+      Item item{name, {.serial = Reply::kUnasked}, entry};
+      check(packs, item, batch);
+      if (item.outcome != Outcome::kDone) batch.items.push_back(std::move(item));
+    }
   }
 
   void sweep(Batch& batch) {

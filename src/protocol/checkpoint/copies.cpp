@@ -1,5 +1,7 @@
 #include "protocol/checkpoint/copies.hpp"
 
+#include "protocol/checkpoint/block_pool.hpp"
+
 namespace tidelock::protocol::checkpoint {
 namespace {
 
@@ -57,6 +59,11 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   if (order.changes_only != 0 &&
       (slot.settled == 0 || slot.merging || slot.image.size != order.size)) {
     return answer(duty, Outcome::kMissing);
+  }
+  // Trying it would fill the machine for a moment, and fail other saves.
+  if (const auto pool = order.is_optional != 0 ? post_.host.pool() : nullptr;
+      pool && !pool->may_have_room(2 * order.size)) {
+    return answer(duty, Outcome::kNoMemory);
   }
   start_draft(slot, order);
   if (order.verb == Verb::kCopy) return start_inflow(duty);

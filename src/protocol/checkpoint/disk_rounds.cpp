@@ -94,6 +94,10 @@ void Registrar::forget_request_to_the_failed() {
 }
 
 void Registrar::receive(StoreId /*from*/, const Reply& reply, Bytes locations) {
+  if (reply.serial == Reply::kUnasked && leading_ && post_.disk != nullptr &&
+      !post_.disk->gave_up && reply.save == written_) {
+    set_written({});
+  }
   if (!asked_ || reply.serial != asked_->request.serial) return;
   while (const auto location = wire::take<disk::Location>(locations)) {
     asked_->locations.push_back(*location);

@@ -132,7 +132,8 @@ struct Order {
   std::int64_t size = 0;
   Serial source_copy = 0;
   StoreId source;
-  std::uint64_t changes_only = 0;  // since `keep`
+  std::uint32_t is_optional = 0;   // a move, from a holder that can keep its copy
+  std::uint32_t changes_only = 0;  // since `keep`
   std::uint64_t reach = 0;         // the position in the list's Reach
   SaveId unwritten;                // the save that the store is to await on disk, if any
   Listing listing;                 // of `keep`
@@ -278,6 +279,7 @@ struct Part {
 // What the catalog has for the name. For a look-up, Locations follow.
 struct Reply {
   static constexpr Topic kTopic = Topic::kReply;
+  static constexpr Serial kUnasked = 0;  // it only says that `save` has lost a pack
   Serial serial = 0;
   Outcome outcome{};           // kDone if the request is carried out, and the catalog is synced
   std::uint32_t is_known = 0;  // it can be read, and is still this job's

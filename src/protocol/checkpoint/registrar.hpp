@@ -73,7 +73,7 @@ class Registrar : TermState {
   void start_save(const Call& call);
   void continue_save();
   std::optional<StoreId> holder_of_base(std::uint32_t segment);
-  void order_copy(std::uint32_t segment, Copy source, StoreId partner, bool changes_only);
+  void order_copy(std::uint32_t segment, Copy source, StoreId partner, std::optional<StoreId> last);
   bool has_better_source(StoreId member, const Order& fetch) const;
   bool can_restore_without(const Holder& holder) const;
   void pass_over_silent_holders();

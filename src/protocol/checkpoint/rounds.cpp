@@ -264,9 +264,9 @@ void Registrar::continue_save() {
     const StoreId member = copies[0].store;
     const std::optional<StoreId> last = holder_of_base(i);
     if (last && (!full_.empty() || !has_better_partner(i, member, *last))) {
-      order_copy(i, copies[0], *last, true);
+      order_copy(i, copies[0], *last, last);
     } else if (const auto partner = post_.layout.partner(name_, member, i)) {
-      order_copy(i, copies[0], *partner, false);
+      order_copy(i, copies[0], *partner, last);
     } else {
       done_[i] = true;
       copies[1] = {};
@@ -282,7 +282,9 @@ void Registrar::continue_save() {
   phase_ = Phase::kCommitting;
 }
 
-void Registrar::order_copy(std::uint32_t segment, Copy source, StoreId partner, bool changes_only) {
+// `last` has the second copy so far.
+void Registrar::order_copy(std::uint32_t segment, Copy source, StoreId partner,
+                           std::optional<StoreId> last) {
   auto& [size, copies] = next_.segments[segment];
   copies[1] = {round_, partner};
   order(partner, {.verb = Verb::kCopy,
@@ -290,7 +292,8 @@ void Registrar::order_copy(std::uint32_t segment, Copy source, StoreId partner, 
                   .size = size,
                   .source_copy = source.serial,
                   .source = source.store,
-                  .changes_only = changes_only});
+                  .is_optional = last && last != partner && !post_.layout.must_empty(*last),
+                  .changes_only = last == partner});
 }
 
 // Makes a lost copy again, or moves one that is draining or could be further from the other.
@@ -305,7 +308,8 @@ void Registrar::repair(std::uint32_t segment) {
   if (is_move && layout.is_fittest(first.store, second.store)) return;
   const auto partner = layout.draw_partner(name_, first.store, segment + repairs_, full_);
   if (!partner || (is_move && !layout.is_worth_moving(first.store, second.store, *partner))) return;
-  order_copy(segment, is_move && !layout.is_prompt(first.store) ? second : first, *partner, false);
+  order_copy(segment, is_move && !layout.is_prompt(first.store) ? second : first, *partner,
+             is_move ? std::optional(second.store) : std::nullopt);
 }
 
 bool Registrar::start_repair() {
