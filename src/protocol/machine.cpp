@@ -1,6 +1,7 @@
 #include "protocol/machine.hpp"
 
 #include "protocol/cluster/datagram.hpp"
+#include "protocol/cluster/stalls.hpp"
 
 namespace tidelock::protocol {
 
@@ -115,7 +116,8 @@ std::vector<MachineId> Machine::witnesses() {
 
 bool Machine::trial_passed(std::uint64_t trials) {
   tell_membership(&Membership::trial_passed, trials);
-  return !witnesses().empty();
+  const bool can_be_dialled = running() - called_back_at_ < timing::kStallLimit;
+  return !witnesses().empty() && (can_be_dialled || trials < cluster::Stalls::kMostTrialsOneWay);
 }
 
 void Machine::abort_job(const Verdict& verdict) {

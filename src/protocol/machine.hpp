@@ -125,6 +125,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   std::vector<MachineId> witnesses();
   // That many have passed in a row. Returns whether the run should go on.
   bool trial_passed(std::uint64_t trials);
+  // A witness has dialled this machine in return.
+  void called_back() { called_back_at_ = running(); }
 
   void tick();
   // Runs what was posted, and sends what is ready. Every other call must be followed by this one.
@@ -351,6 +353,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   EngineClock clock_;
   LeaseClock lease_clock_;
   PathLoad path_load_;
+  Time called_back_at_ = kLongAgo;
   health::Monitor monitor_{[this] { return host_.read_clock(); },
                            std::bind_front(&Host::send_datagram, &host_)};
 

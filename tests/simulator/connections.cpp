@@ -9,6 +9,7 @@ using protocol::Dialer;
 
 constexpr std::uint32_t kLifeline = UINT32_MAX;  // in place of a link index
 constexpr std::uint32_t kTrial = kLifeline - 1;
+constexpr std::uint32_t kCallBack = kTrial - 1;
 constexpr std::size_t kPacket = 1448;  // which matters only where a queue may drop part of a burst
 
 std::size_t Connections::send(LinkId id, std::span<const Bytes> frames) {
@@ -189,7 +190,11 @@ void Connections::established(const SocketPtr& socket, MachineId id, const Hello
   if (is_parted(node_.state_of(id)) || is_final(node_.state_of(node_.id))) return socket->reset();
   protocol::Machine& machine = node_.machine();
   const LinkId link{id, hello.link_index};
+  if (hello.link_index == kCallBack) {
+    return hello.dialler == node_.id ? socket->reset() : machine.called_back();
+  }
   if (hello.link_index == kTrial) {
+    if (hello.dialler != node_.id && hello.dial_number == 1) dial({id, kCallBack}, 0);
     if (hello.dialler != node_.id) return;  // the dialler resets it
     simulation_.statistics.count("trials passed");
     if (machine.trial_passed(hello.dial_number)) dial(link, hello.dial_number + 1);

@@ -486,6 +486,20 @@ TEST_F(MembershipTest, ASickMachineThatPassesItsTrialsCostsOneHealthyOneAtMost) 
   EXPECT_EQ(at(0).state(3), MachineState::kLive);
 }
 
+TEST_F(MembershipTest, AMachineIsNotBlamedForAPairInWhichItWasTheBetterEnd) {
+  start(5, 1, kTolerant);
+  for (const MachineId partner : {4, 3}) {
+    const Time stalled = now_;
+    run(8s);
+    at(1).stream_stalled(partner, stalled, now_);
+    run(100ms);
+    at(1).trial_passed(32, now_);
+    at(partner).trial_passed(partner == 4 ? 8 : 32, now_);
+    run(4s);
+    EXPECT_EQ(at(0).state(partner), MachineState::kExpelled);
+  }
+}
+
 TEST_F(MembershipTest, MachinesThatAreNotHeardFailAJobThatTheRestFail) {
   end_while_two_are_unheard(kRunning, kRunning);
   for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.value().status, 1);

@@ -22,6 +22,8 @@ struct Hello {
   static constexpr std::uint32_t kLifeline = UINT32_MAX;
   // A trial is only a handshake, in packets of the largest size. Its dial_number counts its run.
   static constexpr std::uint32_t kTrial = kLifeline - 1;
+  // A handshake in answer to the first trial of a run, which shows that its dialler can be dialled.
+  static constexpr std::uint32_t kCallBack = kTrial - 1;
 
   MachineId dialler = 0;
   std::uint32_t link_index = 0;   // of the link, or one of the above

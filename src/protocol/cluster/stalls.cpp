@@ -121,10 +121,13 @@ MachineSet Stalls::suspects(const MachineSet& absent, Time now) const {
 }
 
 MachineSet Stalls::culprits(const MachineSet& absent, Time age, Time now) const {
-  // Younger complaints count too, and so do those whose other end has gone for it.
+  // Younger complaints count too, and so do those whose other end has gone for it. None counts
+  // against the end that had the better grade.
   std::map<MachineId, int> mentions;
   for (const auto& [pair, complaint] : complaints_) {
-    if (complaint.version % 2 == 1) ++mentions[pair.first], ++mentions[pair.second];
+    if (complaint.version % 2 == 0) continue;
+    if (complaint.grade(0) <= complaint.grade(1)) ++mentions[pair.first];
+    if (complaint.grade(1) <= complaint.grade(0)) ++mentions[pair.second];
   }
   std::map<MachineId, std::uint32_t> grade = grades(absent);
   const auto blame = [&](MachineId each) {
