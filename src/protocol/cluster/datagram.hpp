@@ -107,7 +107,8 @@ struct NewsItem {
     kCrashed,     // subject: the machine
     kRankFailed,  // a RankEnd. detail: `finalizing` above its wait status; version: `owed`
     kRevoked,     // subject: the family of worlds that uses it; detail: the context
-    kStall,       // subject: the complainant; detail: the other machine above a version
+    kStall,       // subject: the complainant; detail: the other machine above a version;
+                  // version: 1 if the two have never connected
     kRank,        // a wire::RankNews. subject: the rank; detail: the topic
     kCleared,     // as the kStall that it answers; version: twice a grade, + 1 unless the subject's
     kResigned,    // subject: a machine that has been without a majority for --expel-after

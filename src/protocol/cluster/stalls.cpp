@@ -35,7 +35,9 @@ std::optional<NewsItem> Stalls::stalled(MachineId machine, Time since, Time now)
       own_version(machine) % 2 == 1) {
     return std::nullopt;
   }
-  return next_version(machine);
+  NewsItem complaint = next_version(machine);
+  complaint.version = has_connected_[machine] ? 0 : 1;
+  return complaint;
 }
 
 std::optional<NewsItem> Stalls::recovered(MachineId machine) const {
@@ -51,6 +53,7 @@ void Stalls::apply(const NewsItem& item, Time now) {
   } else if (version > complaint.version) {
     complaint.version = version;
     complaint.since = now;
+    complaint.stuck_since = now - (item.version == 0 ? timing::kStallLimit : first_limit_);
   }
 }
 
@@ -76,9 +79,12 @@ std::vector<Stalls::Pair> Stalls::pairs(const MachineSet& absent, Time age, Time
   for (const auto& [pair, complaint] : complaints_) {
     const auto [a, b] = pair;
     if (complaint.version % 2 == 0 || absent[a] || absent[b]) continue;
-    const Time since = std::max({complaint.since - timing::kStallLimit,
-                                 heard_since(a, complaint.since), heard_since(b, complaint.since)});
-    if (now - since >= age) found.push_back(pair);
+    const Time since = std::max(
+        {complaint.stuck_since, heard_since(a, complaint.since), heard_since(b, complaint.since)});
+    // However late a complaint was made, its trials get their time.
+    const bool is_tried =
+        now - complaint.since >= std::min(age, timing::kPairBound) - timing::kStallLimit;
+    if (now - since >= age && is_tried) found.push_back(pair);
   }
   return found;
 }

@@ -48,6 +48,7 @@ class Stalls {
   struct Complaint {
     std::uint32_t version = 0;  // odd while it stands
     Time since{};
+    Time stuck_since{};
     // For each end: the version that its best grade is for, and that grade.
     std::array<std::pair<std::uint32_t, std::uint32_t>, 2> cleared{};
 
