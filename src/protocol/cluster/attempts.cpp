@@ -42,7 +42,7 @@ bool LaterWorlds::leads() const {
 std::vector<MachineOffer> LaterWorlds::offers() const {
   using enum MachineOffer::State;
   std::vector<MachineOffer> all;
-  for (Room& room : rooms()) {
+  for (Room& room : rooms(roster_.live())) {
     const auto id = static_cast<MachineId>(all.size());
     const bool is_away = roster_.state(id) != MachineState::kLive || !directory_.has_joined(id);
     const bool is_gone =

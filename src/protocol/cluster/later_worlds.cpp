@@ -99,9 +99,9 @@ void LaterWorlds::request(const WorldRequest& request, Time now) {
 }
 
 // By machine.
-std::vector<Room> LaterWorlds::rooms() const {
+std::vector<Room> LaterWorlds::rooms(const MachineSet& machines) const {
   std::vector<Room> rooms(directory_.machines());
-  for_each_machine(roster_.live(), [&](MachineId id) {
+  for_each_machine(machines, [&](MachineId id) {
     if (gossip_.health().of(id).draining || closed_.contains(id)) return;
     rooms[id].is_slow = static_cast<bool>(gossip_.health().of(id).slowness);
     rooms[id].times_slow = gossip_.health().times_slow(id);
@@ -112,10 +112,16 @@ std::vector<Room> LaterWorlds::rooms() const {
   return rooms;
 }
 
+// A silent machine's slots are free until it has parted.
+bool LaterWorlds::may_get_slots(const Request& request, Time now) const {
+  return now < request.until ||
+         !choose_slots(rooms(~roster_.final()), request.start.size, request.start.token).empty();
+}
+
 // Each view ends a request's wish, and then it chooses among the slots that are left.
 void LaterWorlds::serve_requests(Time now) {
   if (requests_.empty()) return;
-  std::vector<Room> free = rooms();
+  std::vector<Room> free = rooms(roster_.live());
   std::erase_if(requests_, [&](const Request& request) {
     const std::uint64_t token = request.start.token;
     if (tokens_.contains(token)) return true;
@@ -124,7 +130,7 @@ void LaterWorlds::serve_requests(Time now) {
     WorldStart start = request.start;
     const bool is_wanted = called_off_.erase(token) == 0;
     if (is_wanted) start.slots = choose_slots(free, start.size, token);
-    if (is_wanted && start.slots.empty() && now < request.until) return false;
+    if (is_wanted && start.slots.empty() && may_get_slots(request, now)) return false;
     ask_for(start);
     return !gossip_.wishes().has_start(token);
   });

@@ -92,7 +92,8 @@ class LaterWorlds {
   void end(const WorldEnd& end);
   void review_wishes();
   void refuse(std::uint64_t token);
-  std::vector<Room> rooms() const;
+  std::vector<Room> rooms(const MachineSet& machines) const;
+  bool may_get_slots(const Request& request, Time now) const;
   void serve_requests(Time now);
   void note_abort(World& world, const Verdict& verdict, Time now);
   void follow(WorldId id, World& world, Time now);
