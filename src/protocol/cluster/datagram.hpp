@@ -116,7 +116,7 @@ struct NewsItem {
     kSlow,        // subject: the machine; detail: a Slowness, which may be none
     kDraining,    // subject: the machine; version: odd while it is
     kEstablished,  // subject: a machine that has joined, and so all before it
-    kEvicted,      // subject: a rank that its machine is to kill
+    kEvicted,      // subject: a rank that its machine is to kill; detail: the machine that asks
     kLeft,         // subject: a rank that has ended without failing, while its world has not
     kClosed,       // subject: a machine that is about to be ended, and takes no more ranks
   };

@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "protocol/cluster/doubts.hpp"
 #include "protocol/cluster/news.hpp"
 #include "protocol/cluster/overlay.hpp"
 #include "protocol/cluster/roster.hpp"
@@ -85,6 +86,7 @@ class Gossip {
   void send(MachineId to, const Datagram& datagram);
   void flood(const Datagram& datagram);
 
+  Doubts& doubts() { return doubts_; }
   const Roster& roster() const { return roster_; }
   void woke(Time slept, Time now) {
     detector_.woke(slept, now);
@@ -139,6 +141,7 @@ class Gossip {
   health::Account health_;
   Views views_;
   Roster roster_;
+  Doubts doubts_{self_, detector_, views_, roster_};
   News news_;
   Rounds rounds_{self_};
   MachineId established_ = static_cast<MachineId>(directory_.start().machines.size());  // so many
