@@ -330,12 +330,8 @@ def test_heavy_loss_holds_nobody_up_for_long(mpi, scenario, percent, seeds, comp
 
 
 @pytest.mark.unsanitized
-@KNOWN_ISSUE
-@pytest.mark.parametrize("form, seed, complaint", [("--fatal-errors", 2886123679, "storm of")])
-def test_seeds_of_known_issues(mpi, form, seed, complaint):
-    run = mpi.spawn(mpi.program("simulator/simulator"), form, "--seed", seed)
-    output = run.wait(timeout=900, check=False).stdout
-    require(complaint not in output, output)
+def test_an_abort_of_1000_machines_during_a_cut_raises_no_storm_of_datagrams(mpi):
+    assert figure(simulate(mpi, "--fatal-errors", "--seed", 2886123679), "machines", "most") == 1000
 
 
 def test_relays_take_up_a_crowds_frames(mpi):

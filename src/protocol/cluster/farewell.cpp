@@ -40,6 +40,19 @@ void Farewell::include(MachineId machine, Time now) {
   tell(machine, true);
 }
 
+MachineId Farewell::remind(const MachineSet& machines, MachineId next) {
+  constexpr int kMostAtOnce = 64;
+  int told = 0;
+  for (std::size_t left = machines.size(); left > 0 && told < kMostAtOnce; --left) {
+    if (machines[next]) {
+      tell(next, true);
+      ++told;
+    }
+    next = static_cast<MachineId>((next + 1) % machines.size());
+  }
+  return next;
+}
+
 void Farewell::receive(MachineId from, const Datagram& datagram, Time now) {
   if (!datagram.notice) {
     if (datagram.heartbeat) tell(from, false);

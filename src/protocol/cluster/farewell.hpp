@@ -24,7 +24,8 @@ class Farewell {
   void receive(MachineId from, const Datagram& datagram, Time now);
   // A new link, which takes the place of one that fell silent.
   void include(MachineId machine, Time now);
-  void remind(MachineId machine) { tell(machine, true); }
+  // Asks some of them for an answer, taking turns from `next` on. Returns whose turn it is then.
+  MachineId remind(const MachineSet& machines, MachineId next);
   void gone(MachineId machine) { awaited_.erase(machine); }
   void tick(Time now, Time shared_clock);
 

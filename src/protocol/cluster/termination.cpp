@@ -118,7 +118,7 @@ void Termination::tick(Time now) {
       MachineSet asked = unaware(now);
       if (dismisses_ranks_)
         asked |= ~(roster_.final() | roster_.cut_off() | farewell_->informed()).set(self_);
-      for_each_machine(asked, [&](MachineId machine) { farewell_->remind(machine); });
+      next_reminded_ = farewell_->remind(asked, next_reminded_);
     }
   }
   if (!is_running()) return;

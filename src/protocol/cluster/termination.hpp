@@ -87,6 +87,7 @@ class Termination {
   MachineSet witnesses_;  // of the farewell: the neighbours, less those that crashed unaware of it
   Time latest_leave_{};
   bool overtook_abort_ = false;
+  MachineId next_reminded_ = self_;  // so that they do not all ask the same machines at once
   Time reminded_at_{};
   std::optional<Exit> exit_;
 
