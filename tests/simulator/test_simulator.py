@@ -194,7 +194,7 @@ def test_a_machine_that_is_silent_from_the_start_is_noticed_in_time(mpi, machine
     assert figure(output, "failures") == 0 and figure(output, "UNREACHABLE") > 0
 
 
-@pytest.mark.parametrize("stall", [4, pytest.param(12, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("stall", [4, 12, 25])
 def test_a_machine_that_stalls_for_less_than_expel_after_at_a_time_stays(mpi, stall):
     output = simulate(mpi, "overload", "--machines", 8, "--pause", stall, "--seeds", 3)
     assert figure(output, "suspicions") > 0

@@ -110,7 +110,14 @@ void Gossip::receive_parting(const Parting& parting, Time now) {
 }
 
 void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now) {
+  const Time clock_before = detector_.shared_clock(now);
   detector_.receive(from, heartbeat, now);
+  // An overloaded machine may run for too short a time to wait for any heartbeat's turn.
+  const bool has_slept = detector_.shared_clock(now) - clock_before > timing::kLinkLimit;
+  if (has_slept || (detector_.silent()[from] && now >= next_quick_reply_)) {
+    next_quick_reply_ = now + timing::kProbeEvery;
+    send_heartbeat({from, true}, now);
+  }
   if (heartbeat.wants_reply) overlay_.owe_reply(from);
   if (!detector_.link_works(from, now) && !detector_.is_behind_full_path(from)) return;
   if (heartbeat.view < views_.view()) send_views_after(heartbeat.view, from);
@@ -226,7 +233,7 @@ void Gossip::watch(Time now) {
 void Gossip::tick(Time now) {
   watch(now);
   propose(now);
-  if (!is_expelled()) send_heartbeat(now);
+  if (!is_expelled()) take_turn(now);
 }
 
 void Gossip::wish_end(const WorldEnd& end, Time now) {
@@ -268,17 +275,21 @@ void Gossip::trial_passed(std::uint64_t trials, Time now) {
   for (const NewsItem& item : stalls_.clearances(roster_.final(), trials)) learn(item, now);
 }
 
-void Gossip::send_heartbeat(Time now) {
-  const std::optional<Overlay::Contact> turn = overlay_.next_turn(now);
-  if (!turn) return;
-  Datagram datagram{
-      .heartbeat = Heartbeat{.wants_reply = turn->wants_reply, .view = followed_view_},
-      .ballot = views_.ballot(),
-      .progress = owner_.progress};
-  detector_.describe(*datagram.heartbeat, turn->to, now);
-  news_.describe(*datagram.heartbeat, turn->to);
+void Gossip::take_turn(Time now) {
+  const std::optional<Overlay::Contact> contact = overlay_.next_turn(now);
+  if (!contact) return;
+  send_heartbeat(*contact, now);
+  for (const MachineId stranger : overlay_.sweep(now)) send(stranger, {.hail = Hail{}});
+}
+
+void Gossip::send_heartbeat(const Overlay::Contact& turn, Time now) {
+  Datagram datagram{.heartbeat = Heartbeat{.wants_reply = turn.wants_reply, .view = followed_view_},
+                    .ballot = views_.ballot(),
+                    .progress = owner_.progress};
+  detector_.describe(*datagram.heartbeat, turn.to, now);
+  news_.describe(*datagram.heartbeat, turn.to);
   if (datagram.ballot && !datagram.ballot->changes.empty()) {  // they may fill a packet
-    send(turn->to, {.ballot = std::exchange(datagram.ballot, std::nullopt)});
+    send(turn.to, {.ballot = std::exchange(datagram.ballot, std::nullopt)});
   }
   std::vector<std::byte> payload = encode(datagram);
   if (payload.size() > kLargestPayload && datagram.ballot) {
@@ -286,13 +297,12 @@ void Gossip::send_heartbeat(Time now) {
     payload = encode(datagram);
   }
   if (payload.size() > kLargestPayload && datagram.progress && datagram.progress->outlived) {
-    send(turn->to, {.progress = std::exchange(datagram.progress, std::nullopt)});
+    send(turn.to, {.progress = std::exchange(datagram.progress, std::nullopt)});
     payload = encode(datagram);
   }
-  send_news_ahead_of(datagram, turn->to);
-  transmit(turn->to, payload);
-  spread_round(turn->to);
-  for (const MachineId stranger : overlay_.sweep(now)) send(stranger, {.hail = Hail{}});
+  send_news_ahead_of(datagram, turn.to);
+  transmit(turn.to, payload);
+  spread_round(turn.to);
 }
 
 void Gossip::transmit(MachineId to, Bytes payload) {

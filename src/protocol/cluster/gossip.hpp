@@ -115,7 +115,8 @@ class Gossip {
   void grow(Time now);
   NewsBatch next_news(MachineId to);
   void review(Time now);
-  void send_heartbeat(Time now);
+  void take_turn(Time now);
+  void send_heartbeat(const Overlay::Contact& turn, Time now);
   void transmit(MachineId to, Bytes payload);
   void send_news(MachineId to);
   void send_news_ahead_of(const Datagram& datagram, MachineId to);
@@ -156,6 +157,7 @@ class Gossip {
   std::deque<Amendment> amendments_;
   Time ends_wished_at_{};  // or the last was granted
   int flushes_ = 0;        // since the last tick
+  Time next_quick_reply_ = Time::min();
   std::minstd_rand random_;
 
   struct Retirement {
