@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/cluster/stalls.hpp"
+
 namespace tidelock::protocol::cluster {
 namespace {
 
@@ -52,6 +54,25 @@ TEST(Detector, AMachineThatStoodStillFromItsStartBlamesNobodyForOldEchoes) {
   theirs.describe(heartbeat, 0, 4400ms);
   ours.receive(1, heartbeat, 20ms);
   EXPECT_FALSE(ours.tick(40ms));
+}
+
+// Others that never found it silent would spare it in every ballot.
+TEST(Detector, AMachineThatIsHeardTooLateToReviveItIsComplainedOf) {
+  for (const bool is_heard : {true, false}) {
+    Detector ours(2, 0, 0s);
+    const Stalls stalls(0, ours, 5s);
+    for (Time now = 0s; now < 15s; now += 20ms) {
+      if (is_heard && now > 5s) {
+        Heartbeat late;
+        Detector(2, 1, 0s).describe(late, 0, now - 3s);
+        late.echo = static_cast<Beat>(Time(late.clock_ns) / kBeat);
+        ours.receive(1, late, now);
+      }
+      ours.tick(now);
+    }
+    EXPECT_TRUE(ours.silent()[1]);
+    EXPECT_EQ(stalls.stalled(1, 0s, 15s).has_value(), is_heard);
+  }
 }
 
 // m1 is cut off after one round trip with m0, which stands still for 3 s before it takes note.

@@ -40,6 +40,7 @@ Detector::Detector(std::size_t machines, MachineId self, Time now, Time streams_
       their_clock_(machines),
       our_clock_(machines),
       since_(machines, now),
+      unheard_at_(since_),
       silent_(machines),
       forgotten_(machines),
       full_(machines) {
@@ -54,7 +55,7 @@ void Detector::grow(std::size_t machines, Time now) {
   stamps_.resize(machines, kLongPast);
   heard_.resize(machines, own_beat(now));
   since_.resize(machines, now);
-  resize_all(machines, their_clock_, our_clock_, silent_, forgotten_, full_);
+  resize_all(machines, unheard_at_, their_clock_, our_clock_, silent_, forgotten_, full_);
 }
 
 Heartbeat Detector::summary() const {
@@ -152,6 +153,7 @@ bool Detector::tick(Time now) {
   const Beat current = own_beat(now);
   bool changed = false;
   for_each_machine(silent_, [&](MachineId machine) {
+    if (current - last_heard(machine) > beats(timing::kSilenceLimit)) unheard_at_[machine] = now;
     if (forgotten_[machine] || current - last_heard(machine) > beats(timing::kRevivingAge)) return;
     set_silent(machine, false, now);
     changed = true;
@@ -194,6 +196,7 @@ Beat Detector::last_heard(MachineId machine) const {
 
 void Detector::set_silent(MachineId machine, bool silent, Time now) {
   silent_[machine] = silent;
+  unheard_at_[machine] = now;
   since_[machine] = silent ? now - timing::kSilenceLimit + timing::kStampLag : now;
 }
 

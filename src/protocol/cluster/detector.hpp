@@ -45,6 +45,11 @@ class Detector {
   bool is_behind_full_path(MachineId machine) const { return full_[self_] || full_[machine]; }
   // When the machine's present silence began, or its last one ended.
   Time since(MachineId machine) const { return since_[machine]; }
+  // Whether it stays silent here only because word of it has long come too late to revive it.
+  // Others may never have found it silent.
+  bool is_heard_late(MachineId machine, Time now) const {
+    return !forgotten_[machine] && now - unheard_at_[machine] >= timing::kStallLimit;
+  }
   // Whether datagrams have lately gone there and back.
   bool link_works(MachineId machine, Time now) const;
   // Whether others have heard from the machine well after this one last did.
@@ -82,6 +87,7 @@ class Detector {
   std::vector<Beat> their_clock_;  // the latest that each has sent here
   std::vector<Beat> our_clock_;    // the latest that each has echoed
   std::vector<Time> since_;
+  std::vector<Time> unheard_at_;  // when a silent machine was last past the limit
   MachineSet silent_;
   MachineSet forgotten_;
   MachineSet full_;

@@ -31,7 +31,8 @@ Time Stalls::heard_since(MachineId machine, Time trouble_began) const {
 
 std::optional<NewsItem> Stalls::stalled(MachineId machine, Time since, Time now) const {
   const Time limit = has_connected_[machine] ? timing::kStallLimit : first_limit_;
-  if (detector_.silent()[machine] || now - std::max(since, heard_since(machine, since)) < limit ||
+  const bool is_silent = detector_.silent()[machine] && !detector_.is_heard_late(machine, now);
+  if (is_silent || now - std::max(since, heard_since(machine, since)) < limit ||
       own_version(machine) % 2 == 1) {
     return std::nullopt;
   }
