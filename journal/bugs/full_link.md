@@ -13,6 +13,7 @@ Fixed in `f056e159`. [The design note](../full-paths.md) has the options, and th
 | A receiver with half a frame waited for nothing, so its bytes did not count | It probes |
 | Only frames said that a path was full, so a starved or new link never heard | Heartbeats say it, to every machine |
 | TCP times out all the time behind a deep queue. So links were dialled ten times a second, and each new connection lost the frame under way | Behind a full path, a dial waits 3.6 s and gets 8 s |
+| A full path drops packets, so its machine was named for loss, and frames were repeated as datagrams. In one seed 5.5 million copies crowded out TCP | No frame is repeated behind a full path. This came later, and ended the one failure below |
 | A queue that grows to 3 s at once leaves a gap of 3 s in the heartbeats, which are then 3 s old | Behind a full path, a stamp counts from its arrival |
 
 ## Cost

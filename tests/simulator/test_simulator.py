@@ -131,6 +131,11 @@ def test_a_link_that_the_job_fills_is_no_fault(mpi, machines):
     assert figure(output, "bulk messages") > 0 and "suspicions" not in output
 
 
+def test_a_full_link_that_is_named_for_its_losses_gets_no_flood_of_copies(mpi):
+    output = simulate(mpi, "full-link", "--machines", 9, "--seed", 62)
+    assert figure(output, "frames sent as datagrams") < 100_000
+
+
 def test_a_power_loss_behind_a_full_link_is_noticed_within_5_s_and_its_queue(mpi):
     output = simulate(mpi, "full-link-loss", "--machines", 5, "--seeds", 20)
     assert figure(output, "silence seen after, s", "most") < 5 + 3
