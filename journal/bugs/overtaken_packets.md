@@ -2,6 +2,10 @@
 
 **Found by** the simulator: in `worlds --seed 2886129084`, a healthy machine was named as slow for packet loss.
 
-`Paths::receive` counted a gap in the numbers as loss, and ignored the missing packet when it came. Each such packet now makes up for the next gap. Taking back the earlier count would not do, since neighbours exchange these counts and rely on their growing. It costs nothing.
+`Paths::receive` counted a gap in the numbers as loss, and ignored the missing packet when it came. Such a packet now takes its miss back, at both ends of the path. It costs nothing.
+
+At first it only made up for the next gap. The last gaps of a burst of delay then stayed, and one figure was 9.3% in place of 3.3%.
+
+In `joins-in-delay`, a healthy machine is still named in 1 of 800 seeds, where it was about 1 in 100. In that one, it had lost about 3% by chance on a network that loses 1%.
 
 The test is `StrayLossTest.IsNotMadeOfPacketsThatOvertakeEachOther`. The seed had lost its story to another change just before this one.

@@ -48,15 +48,10 @@ void Paths::receive(MachineId from, const Preface& preface, Time arrived) {
   if (const std::optional<Preface>& last = path.latest) {
     const bool was_overtaken = microseconds_from(last->stamp, preface.stamp) <= 0;
     if (was_overtaken && arrived - path.arrived < kPeriod) {
-      ++path.overtaken;
+      if (take_back_miss(path.tallies[kIn])) --path.next.missed;
       return;
     }
-    // The counts can only grow, so a packet that came after all makes up for the next that is
-    // missed.
-    std::uint16_t gap = growth(last->sent + 1, preface.sent);
-    const std::uint16_t made_up = std::min(gap, path.overtaken);
-    gap -= made_up;
-    path.overtaken -= made_up;
+    const std::uint16_t gap = growth(last->sent + 1, preface.sent);
     ++path.next.received;
     path.next.missed += gap;
     Tally& in = path.tallies[kIn][period_];
@@ -64,12 +59,25 @@ void Paths::receive(MachineId from, const Preface& preface, Time arrived) {
     in = in + Tally{1, gap};
     out =
         out + Tally{growth(last->received, preface.received), growth(last->missed, preface.missed)};
+    for (int late = growth(preface.missed, last->missed); late > 0; --late)
+      take_back_miss(path.tallies[kOut]);
   }
   path.latest = preface;
   path.arrived = arrived;
   if (preface.has_echo != 0) {
     path.round_trips.push_back(std::max(1, microseconds_from(preface.echo, stamp_of(arrived))));
   }
+}
+
+// For a packet that came after all. Returns false if none has been missed lately.
+bool Paths::take_back_miss(std::span<Tally> periods) const {
+  for (std::size_t back = 0; back < kPeriodsOfLoss; ++back) {
+    Tally& tally = periods[(period_ + kPeriodsOfLoss - back) % kPeriodsOfLoss];
+    if (tally.missed == 0) continue;
+    tally = {tally.received + 1, tally.missed - 1};
+    return true;
+  }
+  return false;
 }
 
 std::vector<Vitals> Paths::vitals_of(const std::vector<MachineId>& machines) const {

@@ -8,6 +8,7 @@
 #include <array>
 #include <boost/container/flat_map.hpp>
 #include <optional>
+#include <span>
 
 #include "protocol/health/vitals.hpp"
 
@@ -69,11 +70,11 @@ class Paths {
     std::optional<Time> sent_at;
     std::optional<Preface> latest;  // that has come
     Time arrived{};
-    std::uint16_t overtaken = 0;                                 // and counted as missed
     std::vector<std::uint32_t> round_trips;                      // of this period
     std::array<std::array<Tally, kPeriodsOfLoss>, 2> tallies{};  // by direction and period
   };
 
+  bool take_back_miss(std::span<Tally> periods) const;
   static void read_loss(const std::vector<const Path*>& paths, Direction direction,
                         PathReading& reading);
 
