@@ -32,3 +32,4 @@ Fixed in `f056e159`. [The design note](../full-paths.md) has the options, and th
 | `full-link`, failures in 100 seeds on 5, 9 and 16 machines | 80, 89, 93 | 0, 1, 0 |
 | `busy_host put`, 15 at a time | 2 of 48 failed | 100 of 100 passed |
 | `sick_host`, six forms under both congestion controls | | The sick host went in 48 of 48 |
+| Each line of `cases/links` | 7 of 9 failed | 80 of 80 passed |
