@@ -21,6 +21,7 @@ Fixed in `f056e159`. [The design note](../full-paths.md) has the options, and th
 - A frame's header has 56 bytes in place of 48.
 - Behind a full path, a silence is noticed later by the time in the queue and 0.6 s: at most 7.6 s in 300 seeds with queues of up to 3 s. A pair that cannot talk is found after 28 s in place of 8.
 - A late host with 1 MiB under way passes for full at first. Its job ended within 36 s in 48 runs, where it took about 21 s.
+- A path stays full for 4 s after its last bytes, in place of 2, since a queue that grows at once leaves a gap of 3 s. So connections that only carry the same bytes again are found stuck 4 s later.
 - A link must carry about 7 KiB/s to count as full in time. Its own bytes used to excuse it from 4 KiB/s.
 
 ## Tests

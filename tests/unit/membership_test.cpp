@@ -134,6 +134,12 @@ class MembershipTest : public testing::Test {
     run(500ms);
   }
 
+  void complain(MachineId complainant, MachineId partner) {
+    run(8s);
+    at(complainant).stream_stalled(partner, now_ - 8s, now_);
+    run(100ms);
+  }
+
   void heal_cut() {
     run(200ms);
     deaf_ = unheard_ = {};
@@ -494,10 +500,7 @@ TEST_F(MembershipTest, AStuckMachineThatKeepsFallingSilentAndReturningIsExpelled
 TEST_F(MembershipTest, ASickMachineThatPassesItsTrialsCostsOneHealthyOneAtMost) {
   start(5, 1, kTolerant);
   for (const MachineId partner : {4, 3}) {
-    const Time stalled = now_;
-    run(8s);
-    at(1).stream_stalled(partner, stalled, now_);
-    run(100ms);
+    complain(1, partner);
     for (const MachineId id : {MachineId{1}, partner}) at(id).trial_passed(32, now_);
     run(4s);
   }
@@ -508,10 +511,7 @@ TEST_F(MembershipTest, ASickMachineThatPassesItsTrialsCostsOneHealthyOneAtMost) 
 TEST_F(MembershipTest, AMachineIsNotBlamedForAPairInWhichItWasTheBetterEnd) {
   start(5, 1, kTolerant);
   for (const MachineId partner : {4, 3}) {
-    const Time stalled = now_;
-    run(8s);
-    at(1).stream_stalled(partner, stalled, now_);
-    run(100ms);
+    complain(1, partner);
     at(1).trial_passed(32, now_);
     at(partner).trial_passed(partner == 4 ? 8 : 32, now_);
     run(4s);

@@ -52,5 +52,13 @@ TEST(StuckClock, IsStoppedOnlyBySeveralAnswersInARowAfterALongWait) {
   EXPECT_FALSE(clock.since());
 }
 
+TEST(StuckClock, IsStoppedByOneAnswerAfterALongWaitThatWorkExplains) {
+  StuckClock clock;
+  clock.probed(1s);
+  clock.excuse_by_work(2400ms);
+  clock.answered_in_time(2500ms, false);
+  EXPECT_FALSE(clock.since());
+}
+
 }  // namespace
 }  // namespace tidelock::protocol

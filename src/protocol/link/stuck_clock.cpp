@@ -27,7 +27,9 @@ void StuckClock::answered_late(Time now, bool crowded) {
 }
 
 void StuckClock::excuse_by_work(Time now) {
-  if (wait_ && now - wait_->stirred_at < timing::kLongestStarving) wait_->since = now;
+  if (wait_ && now - wait_->stirred_at < timing::kLongestStarving) {
+    wait_->since = wait_->unanswered_since = now;
+  }
 }
 
 void StuckClock::connected_at_last(Time now) {
