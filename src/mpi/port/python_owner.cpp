@@ -1,7 +1,11 @@
 #include "mpi/port/python_owner.hpp"
 
+#include <dlfcn.h>
+
 #include <array>
 #include <atomic>
+#include <cstring>
+#include <unordered_map>
 #include <utility>
 
 #include "mpi/port/python.hpp"
@@ -58,7 +62,10 @@ std::uintptr_t distance(const void* from, const void* to) {
 }
 
 // Keeps searches short in a script that has turned the collector off. It frees nothing.
+// One that is on would then never run, since this resets its count.
 void make_all_old() {
+  const Object is_on = result_of(PyObject_CallMethod(collector, "isenabled", nullptr));
+  if (!is_on || PyLong_AsSize_t(is_on.get()) != 0) return;
   for (const char* step : {"freeze", "unfreeze"})
     result_of(PyObject_CallMethod(collector, step, nullptr));
 }
@@ -106,9 +113,29 @@ bool has_buffer_at(void* object, const void* address, int levels = 2) {
   return false;
 }
 
+Dl_info file_at(const void* address) {
+  Dl_info file{};
+  return dladdr(address, &file) != 0 ? file : Dl_info{.dli_fname = ""};
+}
+
+// A profiler that stands in front of the library hides its callers. The library's lock guards this.
+bool may_be_called_by_mpi4py() {
+  static auto& known = *new std::unordered_map<const void*, bool>;
+  const void* const place = caller;
+  if (const auto found = known.find(place); found != known.end()) return found->second;
+  const bool may_be = call_out([place] {  // a thread in dlopen may be waiting for that lock
+    const Dl_info file = file_at(place);
+    return std::strstr(file.dli_fname, "mpi4py/MPI.") != nullptr ||
+           (file.dli_fbase != nullptr &&
+            file.dli_fbase == file_at(dlsym(RTLD_DEFAULT, "MPI_Irecv")).dli_fbase);
+  });
+  return known[place] = may_be;
+}
+
 template <class Search>
 Owner in_interpreter(Search search) {
-  if (!is_running() || PyGILState_GetThisThreadState() == nullptr) return nullptr;
+  if (!is_running() || PyGILState_GetThisThreadState() == nullptr || !may_be_called_by_mpi4py())
+    return nullptr;
   const Callout callout;
   const Gil gil;
   drop_ended(nullptr);  // only the main thread runs pending calls, and it may be waiting
