@@ -111,11 +111,21 @@ void Machine::crash_confirmed(MachineId peer) {
 }
 
 std::vector<MachineId> Machine::witnesses() {
-  return ask_membership(std::mem_fn(&Membership::witnesses));
+  return ask_membership([this](const Membership& all) {
+    std::vector<MachineId> found = all.witnesses();
+    if (!found.empty() || !alibi_.wants_proof(running())) return found;
+    found = all.lifelines();
+    std::erase_if(found, [&](MachineId each) {
+      return all.state(each) != MachineState::kLive || all.is_behind_full_path(each);
+    });
+    if (found.empty()) alibi_.prove(running());  // it has no path to try
+    return found;
+  });
 }
 
 bool Machine::trial_passed(std::uint64_t trials) {
   tell_membership(&Membership::trial_passed, trials);
+  if (trials >= cluster::Stalls::kMostTrialsOneWay) alibi_.prove(running());
   const bool can_be_dialled = running() - called_back_at_ < timing::kStallLimit;
   return !witnesses().empty() && (can_be_dialled || trials < cluster::Stalls::kMostTrialsOneWay);
 }

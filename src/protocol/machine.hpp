@@ -13,6 +13,7 @@
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/health/monitor.hpp"
+#include "protocol/link/alibi.hpp"
 #include "protocol/link/path_load.hpp"
 #include "protocol/revocations.hpp"
 #include "protocol/standing.hpp"
@@ -354,6 +355,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   EngineClock clock_;
   LeaseClock lease_clock_;
   PathLoad path_load_;
+  Alibi alibi_;
   Time called_back_at_ = kLongAgo;
   health::Monitor monitor_{[this] { return host_.read_clock(); },
                            std::bind_front(&Host::send_datagram, &host_)};

@@ -92,7 +92,11 @@ void Machine::watch_links(MachineId machine) {
   const bool is_behind_full_path =
       ask_membership([&](const Membership& all) { return all.is_behind_full_path(machine); });
   data_.links().each_link(turn_, machine, [&](Link& link) {
-    link.set_behind_full_path(is_behind_full_path, now.running);
+    const bool needs_alibi =
+        is_behind_full_path && !path_load_.is_full(now.running) && link.is_late(now.running);
+    if (needs_alibi) alibi_.need(now.running);
+    link.set_behind_full_path(needs_alibi ? alibi_.holds(now.running) : is_behind_full_path,
+                              now.running);
     const Time since = link.stalled_since().value_or(now.running);
     if (peer.state == MachineState::kLive) {
       link.withhold_promises(now.running - since >= timing::kPromiseInStall);

@@ -339,6 +339,10 @@ def test_an_abort_of_1000_machines_during_a_cut_raises_no_storm_of_datagrams(mpi
     assert figure(simulate(mpi, "--fatal-errors", "--seed", 2886123679), "machines", "most") == 1000
 
 
+def test_packets_that_overtake_each_other_get_no_machine_named_slow(mpi):
+    assert figure(simulate(mpi, "worlds", "--seed", 2886129084), "failures") == 0
+
+
 def test_relays_take_up_a_crowds_frames(mpi):
     """Ranks use only one machine, so every further connection is one to a relay."""
     assert figure(simulate(mpi, "crowd", "--machines", 64, "--seconds", 2), "dials") > 110

@@ -41,6 +41,7 @@ class Detector {
   static Time start_grace(std::size_t machines);
 
   const MachineSet& silent() const { return silent_; }
+  bool is_full(MachineId machine) const { return full_[machine]; }
   // Whether the transfers of this machine or of that one fill its path.
   bool is_behind_full_path(MachineId machine) const { return full_[self_] || full_[machine]; }
   // When the machine's present silence began, or its last one ended.

@@ -113,6 +113,11 @@ std::map<MachineId, std::uint32_t> Stalls::grades(const MachineSet& absent) cons
     found[a] = std::max(found[a], complaint.grade(0));
     found[b] = std::max(found[b], complaint.grade(1));
   }
+  // No trial gets through a full path in time, so such a machine yields only to the best grade.
+  for (auto& [machine, grade] : found) {
+    if (detector_.is_full(machine))
+      grade = std::max<std::uint32_t>(grade, kTrialsForGrade.size() - 1);
+  }
   return found;
 }
 

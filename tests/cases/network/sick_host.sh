@@ -9,18 +9,11 @@
 #   large    its ranks write 1 MiB at a time, and not 4 KiB
 #   chatter  see sick_host.c
 . "$(dirname "$0")/../lib/hosts.sh"
-"$BIN/mpicc" -w "$HERE/sick_host.c" -o program && "$BIN/mpicc" -O1 -w "$HERE/late_wire.c" -o wire || exit 2
+"$BIN/mpicc" -w "$HERE/sick_host.c" -o program || exit 2
 sick=2 work=4096 patience=${LIMIT:-50}
 case $3 in first) sick=1 ;; large) work=1048576 ;; chatter) work='100 chatter' ;; esac
 make_hosts 4
-if [ "$2" = late ]; then
-  ip link delete "to$sick"
-  ./wire "to$sick" slow &
-  wire=$!
-  for _ in $(seq 50); do [ -e wire.up ] || sleep 0.1; done
-  ip link set "to$sick" master hub up && ip link set slow netns "host-$sick" name eth0 || exit 2
-  on $sick sh -c "ip address add 10.99.0.$sick/24 dev eth0; ip link set eth0 up"
-fi
+[ "$2" != late ] || use_late_wire $sick
 # shellcheck disable=SC2086 # two arguments
 start_job $((patience + 30)) -n 4 --expel-after 5 ./program $((sick - 1)) $work
 case $2 in
