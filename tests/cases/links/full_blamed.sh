@@ -29,8 +29,7 @@ seconds=$(($(date +%s) - began))
 sleep 1
 expelled=$(sed -n 's/.*machine 10.99.0.\([0-9]\).* was expelled,.*/\1/p' out.* | sort -u | paste -sd,)
 grep -h '^tidelock\|^rank' out.1 out.2 | cut -c 1-200
-# shellcheck disable=SC2046,SC2086 # a list of processes
-kill -KILL $wire $(for h in $HOSTS; do ip netns pids "host-$h"; done); wait
+end_hosts
 ok=0; [ "$expelled" = 4 ] && ok=1
 echo "RESULT name=full_blamed ok=$ok seconds=$seconds sick_host=4 expelled=${expelled:-none}"
 [ $ok = 1 ]

@@ -18,8 +18,7 @@ touch go
 for _ in $(seq 45); do grep -q 'was expelled,' out.* || sleep 1; done
 cat out.* | grep '^tidelock' | sort -u | cut -c 1-220 | head -n 8
 failed=$(cat out.* | grep -c 'error=[1-9]') expelled=$(cat out.* | grep -c 'was expelled,')
-# shellcheck disable=SC2046 # a list of processes
-kill -KILL $(for h in $HOSTS; do ip netns pids "host-$h"; done); wait
+end_hosts
 ok=$((failed + expelled == 0))
 echo "RESULT name=shared_uplink ok=$ok ranks_with_error=$failed expelled=$expelled"
 [ $ok = 1 ]

@@ -31,8 +31,7 @@ rm -f "out.$sick"
 expelled=$(sed -n 's/.*machine 10.99.0.\([0-9]\).* was expelled.*/\1/p' out.* | sort -u | paste -sd,)
 grep -h '^tidelock' out.4
 worked=$(cat out.* | grep -c 'epochs=200')
-# shellcheck disable=SC2046 # a list of processes
-kill -KILL $wire $(for h in $HOSTS; do ip netns pids "host-$h"; done) 2> /dev/null; wait
+end_hosts
 ok=$((succeeded == 3 && worked == 2)); [ "${expelled:-$sick}" = $sick ] || ok=0
 echo "RESULT name=sick_host ok=$ok seconds=$seconds sick_host=$sick expelled=${expelled:-none}" $(grep -h '^rank' out.*)
 [ $ok = 1 ]
