@@ -31,11 +31,14 @@ Time Stalls::heard_since(MachineId machine, Time trouble_began) const {
 
 std::optional<NewsItem> Stalls::stalled(MachineId machine, Time since, Time now) const {
   const Time limit = has_connected_[machine] ? timing::kStallLimit : first_limit_;
-  if (detector_.silent()[machine] || now - std::max(since, heard_since(machine, since)) < limit ||
+  const bool is_silent = detector_.silent()[machine] && !detector_.is_heard_late(machine, now);
+  if (is_silent || now - std::max(since, heard_since(machine, since)) < limit ||
       own_version(machine) % 2 == 1) {
     return std::nullopt;
   }
-  return next_version(machine);
+  NewsItem complaint = next_version(machine);
+  complaint.version = has_connected_[machine] ? 0 : 1;
+  return complaint;
 }
 
 std::optional<NewsItem> Stalls::recovered(MachineId machine) const {
@@ -51,6 +54,7 @@ void Stalls::apply(const NewsItem& item, Time now) {
   } else if (version > complaint.version) {
     complaint.version = version;
     complaint.since = now;
+    complaint.stuck_since = now - (item.version == 0 ? timing::kStallLimit : first_limit_);
   }
 }
 
@@ -76,9 +80,12 @@ std::vector<Stalls::Pair> Stalls::pairs(const MachineSet& absent, Time age, Time
   for (const auto& [pair, complaint] : complaints_) {
     const auto [a, b] = pair;
     if (complaint.version % 2 == 0 || absent[a] || absent[b]) continue;
-    const Time since = std::max({complaint.since - timing::kStallLimit,
-                                 heard_since(a, complaint.since), heard_since(b, complaint.since)});
-    if (now - since >= age) found.push_back(pair);
+    const Time since = std::max(
+        {complaint.stuck_since, heard_since(a, complaint.since), heard_since(b, complaint.since)});
+    // However late a complaint was made, its trials get their time.
+    const bool is_tried =
+        now - complaint.since >= std::min(age, timing::kPairBound) - timing::kStallLimit;
+    if (now - since >= age && is_tried) found.push_back(pair);
   }
   return found;
 }
@@ -106,6 +113,11 @@ std::map<MachineId, std::uint32_t> Stalls::grades(const MachineSet& absent) cons
     found[a] = std::max(found[a], complaint.grade(0));
     found[b] = std::max(found[b], complaint.grade(1));
   }
+  // No trial gets through a full path in time, so such a machine yields only to the best grade.
+  for (auto& [machine, grade] : found) {
+    if (detector_.is_full(machine))
+      grade = std::max<std::uint32_t>(grade, kTrialsForGrade.size() - 1);
+  }
   return found;
 }
 
@@ -121,10 +133,13 @@ MachineSet Stalls::suspects(const MachineSet& absent, Time now) const {
 }
 
 MachineSet Stalls::culprits(const MachineSet& absent, Time age, Time now) const {
-  // Younger complaints count too, and so do those whose other end has gone for it.
+  // Younger complaints count too, and so do those whose other end has gone for it. None counts
+  // against the end that had the better grade.
   std::map<MachineId, int> mentions;
   for (const auto& [pair, complaint] : complaints_) {
-    if (complaint.version % 2 == 1) ++mentions[pair.first], ++mentions[pair.second];
+    if (complaint.version % 2 == 0) continue;
+    if (complaint.grade(0) <= complaint.grade(1)) ++mentions[pair.first];
+    if (complaint.grade(1) <= complaint.grade(0)) ++mentions[pair.second];
   }
   std::map<MachineId, std::uint32_t> grade = grades(absent);
   const auto blame = [&](MachineId each) {

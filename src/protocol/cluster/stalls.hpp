@@ -15,6 +15,8 @@ class Stalls {
  public:
   // The runs of trials that earn each grade. A path that loses many packets passes a few by luck.
   static constexpr std::array<std::uint64_t, 3> kTrialsForGrade{1, 8, 32};
+  // A machine that no witness can dial in return ends its runs here, short of the best grade.
+  static constexpr std::uint64_t kMostTrialsOneWay = kTrialsForGrade[1];
 
   Stalls(MachineId self, const Detector& detector, Time expel_after);
 
@@ -46,6 +48,7 @@ class Stalls {
   struct Complaint {
     std::uint32_t version = 0;  // odd while it stands
     Time since{};
+    Time stuck_since{};
     // For each end: the version that its best grade is for, and that grade.
     std::array<std::pair<std::uint32_t, std::uint32_t>, 2> cleared{};
 
