@@ -13,6 +13,7 @@
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/health/monitor.hpp"
+#include "protocol/link/alibi.hpp"
 #include "protocol/link/path_load.hpp"
 #include "protocol/revocations.hpp"
 #include "protocol/standing.hpp"
@@ -127,6 +128,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   std::vector<MachineId> witnesses();
   // That many have passed in a row. Returns whether the run should go on.
   bool trial_passed(std::uint64_t trials);
+  // A witness has dialled this machine in return.
+  void called_back() { called_back_at_ = running(); }
 
   void tick();
   // Runs what was posted, and sends what is ready. Every other call must be followed by this one.
@@ -355,6 +358,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   EngineClock clock_;
   LeaseClock lease_clock_;
   PathLoad path_load_;
+  Alibi alibi_;
+  Time called_back_at_ = kLongAgo;
   health::Monitor monitor_{[this] { return host_.read_clock(); },
                            std::bind_front(&Host::send_datagram, &host_)};
 
