@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -17,6 +18,19 @@ bool allocate(const Fd& file, off_t from, off_t bytes) {
   getrlimit(RLIMIT_FSIZE, &limit);
   return static_cast<rlim_t>(from) + bytes <= limit.rlim_cur &&
          fallocate(file.get(), FALLOC_FL_KEEP_SIZE, from, bytes) == 0;
+}
+
+// With a key file, the name is the same in each run, so another user may have made that file.
+Fd open_own_file(const std::string& path) {
+  constexpr int kFlags = O_WRONLY | O_APPEND | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+  Fd file(open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0666));
+  if (file || errno != EEXIST) return file;
+  file = Fd(open(path.c_str(), kFlags));
+  struct stat about {};
+  if (!file || (fstat(file.get(), &about) == 0 && about.st_uid == geteuid())) return file;
+  file.reset();
+  errno = EACCES;
+  return file;
 }
 
 }  // namespace
@@ -48,10 +62,9 @@ int Spool::write(std::string_view text) {
 }
 
 int Spool::write_in_a_folder(std::string_view text) {
-  constexpr int kFlags = O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC;
   int first_error = 0;
   for (std::size_t tried = 0; tried < folders_.size(); ++tried) {
-    if (!file_) file_ = Fd(open((folders_.front() + "/" + name_).c_str(), kFlags, 0666));
+    if (!file_) file_ = open_own_file(folders_.front() + "/" + name_);
     const int error = file_ ? write_all(file_.get(), text) : errno;
     if (error == 0) return 0;
     if (first_error == 0) first_error = error;

@@ -94,6 +94,10 @@ void Registrar::forget_request_to_the_failed() {
 }
 
 void Registrar::receive(StoreId /*from*/, const Reply& reply, Bytes locations) {
+  if (reply.serial == Reply::kUnasked && leading_ && post_.disk != nullptr &&
+      !post_.disk->gave_up && reply.save == written_) {
+    set_written({});
+  }
   if (!asked_ || reply.serial != asked_->request.serial) return;
   while (const auto location = wire::take<disk::Location>(locations)) {
     asked_->locations.push_back(*location);
@@ -179,7 +183,7 @@ void Registrar::start_load(const Reply& reply, const std::vector<disk::Location>
   start_round(Phase::kLoading);
   loading_ = locations;
   unreadable_.clear();
-  next_ = {.step = reply.step, .saved_at = post_.now, .save = reply.save};
+  next_ = {.step = reply.step, .saved_at = post_.now, .save = reply.save, .edition = round_};
   for (const auto& [i, member] : call.members) {
     next_.segments.push_back({member.size, {Copy{round_, member.store}}});
     order(member.store, {.verb = Verb::kLoad, .segment = i, .size = member.size},

@@ -99,6 +99,16 @@ struct Result {
   wire::CheckpointResult result;
 };
 
+// What a list says about one copy, so that it can be made again from its holders: see census.cpp.
+struct Listing {
+  Serial edition = 0;
+  SaveId save;
+  std::int64_t step = 0;
+  std::uint64_t segments = 0;
+  Serial other_copy = 0;  // of that segment, if any
+  StoreId other;
+};
+
 // From the registrar, about one segment. Each gets one Answer.
 struct Order {
   static constexpr Topic kTopic = Topic::kOrder;
@@ -110,6 +120,8 @@ struct Order {
     kFetch,     // into the member's window, from `source`
     kWrite,     // the copy `keep` into a pack. The Part to be filled in follows
     kWriteNow,  // the same, for a sync
+    kDoubt,     // that `keep` is still listed, until it is settled on again
+    kReport,    // every segment of the name, in Holdings
     kLoad,      // a copy from a pack. Its Location follows
   };
   Verb verb{};
@@ -120,9 +132,11 @@ struct Order {
   std::int64_t size = 0;
   Serial source_copy = 0;
   StoreId source;
-  std::uint64_t changes_only = 0;  // since `keep`
+  std::uint32_t is_optional = 0;   // a move, from a holder that can keep its copy
+  std::uint32_t changes_only = 0;  // since `keep`
   std::uint64_t reach = 0;         // the position in the list's Reach
   SaveId unwritten;                // the save that the store is to await on disk, if any
+  Listing listing;                 // of `keep`
 };
 
 struct Answer {
@@ -138,9 +152,12 @@ struct Answer {
 struct Holding {
   static constexpr Topic kTopic = Topic::kHolding;
   std::uint32_t segment = 0;
-  std::uint32_t settled = 0;
-  std::uint64_t reach = 0;  // these two are from the last Order
+  std::uint32_t is_sure = 0;  // its last Order was to settle
+  Serial settled = 0;
+  std::int64_t size = 0;
+  std::uint64_t reach = 0;  // these three are from the last Order
   SaveId unwritten;
+  Listing listing;
 };
 
 // From the registrar: that save need no longer be awaited.
@@ -169,6 +186,7 @@ struct Replica {
   std::uint32_t segments = 0;
   SaveId save;
   SaveId written;
+  Serial edition = 0;
   Reach reach;
   Reach farthest;             // also covers former successors that may still have a list
   std::uint64_t gave_up = 0;  // see Disk
@@ -261,6 +279,7 @@ struct Part {
 // What the catalog has for the name. For a look-up, Locations follow.
 struct Reply {
   static constexpr Topic kTopic = Topic::kReply;
+  static constexpr Serial kUnasked = 0;  // it only says that `save` has lost a pack
   Serial serial = 0;
   Outcome outcome{};           // kDone if the request is carried out, and the catalog is synced
   std::uint32_t is_known = 0;  // it can be read, and is still this job's
