@@ -1,0 +1,44 @@
+# What the fixes since `b96f799d` cost
+
+The commits ran in turn on an otherwise idle virtual machine with 32 cores. Rates are thousands of operations a second: the median, with the range.
+The ensemble ran for 2 s with `--group 4 --steps 50 --outside-news`. The other rows are `bench/workloads` with `--handler --seconds 0.5`.
+
+## At `058fc83e`, five runs each
+
+| Workload, ranks/machines | Before | After | Ratio |
+|---|--:|--:|--:|
+| The ensemble, 16/4 | 272 (248 to 312) | 285 (240 to 318) | 1.05 |
+| `halo`, 16/4 | 506 (498 to 611) | 511 (471 to 645) | 1.01 |
+| `queue-atomic`, 16/4 | 136 (118 to 173) | 135 (129 to 136) | 0.99 |
+| `queue-get-put`, 16/4 | 73 (72 to 96) | 73 (62 to 88) | 1.00 |
+| `messages`, 16/4 | 77 (65 to 92) | 83 (73 to 101) | 1.08 |
+| `time-step`, 16/4 | 17 (16 to 19.7) | 17.1 (15.6 to 19.8) | 1.01 |
+| `allreduce`, 16/4 | 69 (65 to 86) | 69 (65 to 78) | 1.00 |
+| `put` with a fence, 16/4 | 376 (352 to 444) | 369 (304 to 448) | 0.98 |
+| `exchange` of 16 KiB, 16/4 | 4.7 (4.2 to 5.9) | 4.1 (3.6 to 6.3) | 0.87 |
+| `halo`, 16/1 | 2,772 (2,301 to 3,642) | 2,712 (2,403 to 3,258) | 0.98 |
+| `messages`, 16/1 | 999 (851 to 1,806) | 946 (878 to 1,341) | 0.95 |
+| `allreduce`, 16/1 | 600 (562 to 722) | 606 (590 to 732) | 1.01 |
+| `put` with a fence, 16/1 | 8,609 (8,373 to 11,471) | 8,839 (8,173 to 11,257) | 1.03 |
+
+## At `1226fe1f`, three runs each
+
+This has the confirmed stores of [overwritten_store](bugs/overwritten_store.md).
+
+| Workload, ranks/machines | Before | After | Ratio |
+|---|--:|--:|--:|
+| The ensemble, 16/4 | 279 (277 to 297) | 306 (293 to 307) | 1.10 |
+| `halo`, 16/4 | 566 (533 to 599) | 609 (504 to 661) | 1.08 |
+| `queue-atomic`, 16/4 | 131 (125 to 136) | 141 (132 to 174) | 1.08 |
+| `halo`, 16/1 | 2,550 (2,491 to 2,659) | 2,820 (2,237 to 3,032) | 1.11 |
+| `lock-put`, 16/1 | 8,995 (8,033 to 9,479) | 8,645 (7,218 to 8,729) | 0.96 |
+| `small-puts`, 16/1 | 23,173 (22,471 to 23,231) | 22,896 (22,575 to 23,117) | 0.99 |
+| `bulk-puts`, 16/1 | 18.6 (11.3 to 20) | 19.2 (18.8 to 19.2) | 1.03 |
+| Milliseconds for the third background save of 16 MiB a rank, 16/4 | 50 (46 to 59) | 47 (46 to 59) | 0.94 |
+| Per cent of slots busy, `bench/members.py --members 320` | 95.9 (95.7 to 96.4) | 76.4 (75.7 to 76.8) | 0.80 |
+
+## What they show
+
+Runs of one row often differ by a quarter, so these would hide a loss of a tenth. Only the last row is clearly worse: each attempt [waits for a late `SIGTERM`](bugs/scancel_ensemble.md). `exchange` may have lost an eighth, since a message that is already in the inbox is copied once more.
+
+Nobody timed fence epochs in which several machines write the same bytes, or programs with both dynamic and other windows. Both now ask the origin more often.
