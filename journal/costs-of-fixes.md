@@ -39,6 +39,6 @@ This has the confirmed stores of [overwritten_store](bugs/overwritten_store.md).
 
 ## What they show
 
-Runs of one row often differ by a quarter, so these would hide a loss of a tenth. Only the last row is clearly worse: each attempt [waits for a late `SIGTERM`](bugs/scancel_ensemble.md). `exchange` may have lost an eighth, since a message that is already in the inbox is copied once more.
+Runs of one row often differ by a quarter, so these would hide a loss of a tenth. Only the last row is clearly worse: each attempt [waits for a late `SIGTERM`](bugs/scancel-marks-members.md). `exchange` may have lost an eighth, since a message that is already in the inbox is copied once more.
 
 Nobody timed fence epochs in which several machines write the same bytes, or programs with both dynamic and other windows. Both now ask the origin more often.
