@@ -60,6 +60,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [postcards](postcards.md) | Messages straight between ranks, since removed |
 | [early-copies](early-copies.md) | Their safe successor, and a worker that keeps the core |
 | [crowds](crowds.md) | Relays for a target that a thousand machines want |
+| [full-paths](full-paths.md) | Telling a full path from a sick one |
 
 ## Membership and worlds
 
@@ -94,6 +95,9 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [storm](storm.md) | 16,384 ranks on real machines, while one is lost every minute |
 | [ensemble-that-heals](ensemble-that-heals.md) | How it outlives its ranks and its job, and measures goodput |
 | [ensemble-at-scale](ensemble-at-scale.md) | Its waits, queues and greatest possible speed |
+| [deciding-a-drop](deciding-a-drop.md) | Deciding a drop before the folder is touched |
+| [making-a-list-again](making-a-list-again.md) | Making a lost list again |
+| [proving-a-shared-folder](proving-a-shared-folder.md) | Proving that every host sees the present folder |
 
 ## The MPI library
 
@@ -112,6 +116,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [fortran](fortran.md) | Modules of interfaces over C++ entry points |
 | [fortran-descriptors](fortran-descriptors.md) | Passing buffers by the compiler's own descriptors |
 | [fortran-check](fortran-check.md) | Refusing wrong Fortran calls at build time |
+| [python-owners](python-owners.md) | Keeping Python's buffers alive |
 
 ## Launching and installing
 
@@ -128,6 +133,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [srun](srun.md) | Starting ranks with `srun`, through PMI-2 |
 | [ipv6](ipv6.md) | Which version of IP a job uses |
 | [old-systems](old-systems.md) | Building on the systems that clusters run |
+| [bad-hosts-in-ensembles](bad-hosts-in-ensembles.md) | Bad hosts in an ensemble |
+| [done-on-proof](done-on-proof.md) | A member is done only on proof |
 
 ## Measurements
 
@@ -146,6 +153,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [real-machines-3](real-machines-3.md) | The third set of runs on separate machines |
 | [real-machines-4](real-machines-4.md) | 65,536 ranks on 500 machines, the full data, and the share of the bound |
 | [processor-quota](processor-quota.md) | What limits the ensemble on one-core machines |
+| [costs-of-fixes](costs-of-fixes.md) | What the fixes since `b96f799d` cost |
 
 ## Testing
 
@@ -201,6 +209,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [layers](layers.md) | Making the library's folders depend one way |
 | [names](names.md) | Old names and their replacements |
 | [lost-commits](lost-commits.md) | Hashes that the journal names and the history lacks |
+| [testers-of-0.5.0](checks/testers-of-0.5.0.md) | Testers' trials of 0.5.0 and of its fixes |
 
 ## Bugs
 
@@ -232,6 +241,10 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [starved_lock](bugs/starved_lock.md) | Epochs of `MPI_Win_lock_all` starved an exclusive lock |
 | [stuck-arbiter](bugs/stuck-arbiter.md) | Waits for an intent that outlasted their bound |
 | [traced-thread](bugs/traced-thread.md) | A holder kept its lock while a debugger stopped one thread |
+| [begun_unlock_turn](bugs/begun_unlock_turn.md) | A begun unlock kept its turn, and deadlocked with `MPI_Win_lock_all` |
+| [dead_newcomer_turn](bugs/dead_newcomer_turn.md) | A window's turn never passed after a respawned rank had died |
+| [exec_in_place](bugs/exec_in_place.md) | An `exec` went unnoticed if the stack did not move |
+| [overtaken_writer](bugs/overtaken_writer.md) | One pause made readers wait 4 s for each of a writer's nested locks |
 
 ### Late or repeated writes
 
@@ -249,6 +262,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [told-in-epoch](bugs/told-in-epoch.md) | A dead rank's put replaced a flushed write of a shared epoch that was still open |
 | [told-through-another-window](bugs/told-through-another-window.md) | Open, with a patch: a dead rank's put replaces a write through another window |
 | [told-while-holding](bugs/told-while-holding.md) | A dead rank's put landed after an epoch whose rank heard of the death inside it |
+| [told-in-fence](bugs/told-in-fence.md) | A dead rank's put replaced a put of the same fence epoch |
+| [told-under-outer-proc](bugs/told-under-outer-proc.md) | Under an outer namespace's `/proc`, a dead rank's put followed news from the kernel |
 
 ### Reports
 
@@ -262,6 +277,10 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [second_window](bugs/second_window.md) | A rollback undid a put that was saved through a second window |
 | [store_after_report](bugs/store_after_report.md) | A rollback undid the owner's store |
 | [store_in_long_report](bugs/store_in_long_report.md) | An owner's store went unseen in a long report, and in a dynamic window |
+| [far_regions](bugs/far_regions.md) | A report omitted writes to distant regions of a dynamic window |
+| [haunted_gate](bugs/haunted_gate.md) | In a reused slot, a report omitted a dead holder's accumulate |
+| [overwritten_store](bugs/overwritten_store.md) | A report omitted a store that the owner had partly overwritten |
+| [paused_repairer](bugs/paused_repairer.md) | A refused `MPIX_Win_repaired` had saved its writes |
 
 ### Window memory and limits
 
@@ -280,6 +299,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [shrunk_cpuset](bugs/shrunk_cpuset.md) | An engine spun when a stopped rank's core left the cpuset |
 | [stalled_file](bugs/stalled_file.md) | One window on a slow file got a healthy machine expelled |
 | [zeroed_shared](bugs/zeroed_shared.md) | A shared window was zeroed under a live rank |
+| [orphan_shared_window](bugs/orphan_shared_window.md) | A shared window that nobody freed kept its memory until the job ended |
+| [respawns_use_up_limit](bugs/respawns_use_up_limit.md) | Under `ulimit -f`, each new rank used up 5 MiB of the limit |
 
 ### Checkpoints and spares
 
@@ -296,6 +317,29 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [spare-held](bugs/spare-held.md) | One stopped rank blocked every other group's replacement |
 | [sparse-save](bugs/sparse-save.md) | A save made all of a sparse window resident |
 | [stale-copy](bugs/stale-copy.md) | A confirmed checkpoint restored with wrong bytes |
+| [altered_piece](bugs/altered_piece.md) | A compressed piece of a checkpoint had no checksum |
+| [blind_sync](bugs/blind_sync.md) | A sync checked only the names of files |
+| [dead_dropper](bugs/dead_dropper.md) | A drop that failed deleted the synced checkpoint |
+| [drain_beside_slow](bugs/drain_beside_slow.md) | A drain did not end while another machine was slow |
+| [drop_after_shrinking](bugs/drop_after_shrinking.md) | A drop kept the memory of earlier, larger saves |
+| [early_copy](bugs/early_copy.md) | A host that saw an old copy of the folder was accepted |
+| [emptied_folder](bugs/emptied_folder.md) | A job wrote into another's folder, after its own had been emptied |
+| [expelled_writer](bugs/expelled_writer.md) | An expelled host woke, and acted as the whole job |
+| [forgotten_rack](bugs/forgotten_rack.md) | A host that came back lost its failure domain |
+| [frozen_source](bugs/frozen_source.md) | A restore waited for a source that froze while it sent |
+| [full_for_ever](bugs/full_for_ever.md) | The packs of a failed write kept the disk full |
+| [lost_listers](bugs/lost_listers.md) | A checkpoint was lost with the machines that kept its list, though its copies survived |
+| [lost_new_pack](bugs/lost_new_pack.md) | A save with a missing pack replaced the last synced one |
+| [never_rewritten](bugs/never_rewritten.md) | A save that a sync had found missing was never written again |
+| [no_dir_sync](bugs/no_dir_sync.md) | A file system that cannot sync folders was refused |
+| [old_absence](bugs/old_absence.md) | NFS's memory of a missing name delayed a start by 30 s |
+| [readers_lock](bugs/readers_lock.md) | Any user who could read a folder could keep jobs out of it |
+| [same_key](bugs/same_key.md) | A refused command deleted the living run's claim to its folder |
+| [second_stuck_drain](bugs/second_stuck_drain.md) | A host that had joined again was not drained (open) |
+| [small_rack](bugs/small_rack.md) | Lost copies were never made again while the other rack lacked memory |
+| [srun_quick_exit](bugs/srun_quick_exit.md) | Under `srun`, `_exit(0)` after `MPI_Finalize` lost the last save |
+| [unreachable_owner](bugs/unreachable_owner.md) | A job that could not reach a living one took its checkpoint folder |
+| [untouched_blocks](bugs/untouched_blocks.md) | Blocks that were not yet filled did not count against the memory |
 
 ### Network and membership
 
@@ -321,6 +365,18 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [udp_pairs](bugs/udp_pairs.md) | Restores hung, and pauses went unheard, where only UDP was blocked |
 | [woken_cut_off](bugs/woken_cut_off.md) | A machine woke after its cut-off, and waited on |
 | [wrong_culprit](bugs/wrong_culprit.md) | One sick host got three healthy ones expelled |
+| [added_twice](bugs/added_twice.md) | One host could be two machines |
+| [asker_decides_alone](bugs/asker_decides_alone.md) | New ranks can be admitted by a decision that dies with its asker |
+| [expelled_by_proxy](bugs/expelled_by_proxy.md) | An expelled machine evicted a rank, or aborted the job, through another |
+| [frozen_spare](bugs/frozen_spare.md) | A respawn did not wait for a frozen spare |
+| [full_link](bugs/full_link.md) | A full link passed for a sick host |
+| [full_paths_open](bugs/full_paths_open.md) | Full paths: what is still open |
+| [heard_too_late](bugs/heard_too_late.md) | A thin host stayed for good, silent to only one machine |
+| [never_connected](bugs/never_connected.md) | A pair that never connected held its calls for 51 s |
+| [overloaded_host](bugs/overloaded_host.md) | An overloaded host was expelled |
+| [overtaken_packets](bugs/overtaken_packets.md) | Packets that overtook each other counted as lost |
+| [sick_beside_full](bugs/sick_beside_full.md) | A sick host hid behind its peer's full path |
+| [walled_newcomers](bugs/walled_newcomers.md) | Two hosts behind a firewall got a healthy host expelled |
 
 ### Messages
 
@@ -336,6 +392,13 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [partition_unintroduced](bugs/partition_unintroduced.md) | A completed partitioned send did not arrive |
 | [partitioned_tags](bugs/partitioned_tags.md) | A rank grew with each tag of a partitioned request |
 | [shunned_late](bugs/shunned_late.md) | Postcards that had arrived were dropped |
+| [cancel_waits](bugs/cancel_waits.md) | The wait for a cancelled send is not local |
+| [deaf_to_revoke](bugs/deaf_to_revoke.md) | Calls that were over at once never heard of a revocation |
+| [gives_up_again](bugs/gives_up_again.md) | In an ensemble, only the first rank that gave up was heard |
+| [late_credit](bugs/late_credit.md) | Sends within the promised buffering deadlocked |
+| [many_give_up](bugs/many_give_up.md) | The wait for ranks that gave up grew with their number |
+| [no_mem_repeat](bugs/no_mem_repeat.md) | A call that was repeated after `MPI_ERR_NO_MEM` lost or doubled a message |
+| [revoke_without_heap](bugs/revoke_without_heap.md) | Revoking with no memory left hung the rank |
 
 ### Collectives and communicators
 
@@ -355,6 +418,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [revoked_leader](bugs/revoked_leader.md) | A leader in `MPI_Intercomm_create` missed the revocation of its own communicator |
 | [team_leak](bugs/team_leak.md) | `MPI_Comm_create_group` kept memory for each group and tag |
 | [waitall_blind](bugs/waitall_blind.md) | A collective's two seconds of patience stood still, or stretched |
+| [earlier_collective](bugs/earlier_collective.md) | A failed collective failed an earlier, sound one |
+| [free_votes](bugs/free_votes.md) | `MPI_Comm_free` voted yes in the others' agreement |
 
 ### Other calls
 
@@ -413,6 +478,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [shared-pointer-reset](bugs/shared-pointer-reset.md) | The shared file pointer split, or returned to 0 |
 | [sync-flushed-nothing](bugs/sync-flushed-nothing.md) | A sync succeeded and flushed nothing |
 | [unchecked-file-error](bugs/unchecked-file-error.md) | A failed write went unseen by a program that checks no codes |
+| [retried_iwrites](bugs/retried_iwrites.md) | Two failed nonblocking writes were repeated in the wrong places |
 
 ### Fortran
 
@@ -427,6 +493,10 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [fortran-send-copied-back](bugs/fortran-send-copied-back.md) | A blocking Fortran send wrote its section back |
 | [fortran-sync-component](bugs/fortran-sync-component.md) | `MPI_F_sync_reg` on a component undid saved writes |
 | [fortran-wrapped-component](bugs/fortran-wrapped-component.md) | A receive that a program's own routine began on a component filled a copy |
+| [fortran-check-kinds](bugs/fortran-check-kinds.md) | The check at build time missed wrong kinds for pair and sized datatypes |
+| [fortran-check-misses](bugs/fortran-check-misses.md) | The check at build time missed copied buffers in common forms |
+| [fortran-wide-only](bugs/fortran-wide-only.md) | Wide integers were unchecked behind `use mpi, only:` |
+| [padded_file_name](bugs/padded_file_name.md) | Fortran's `MPI_File_open` kept the blanks before a name |
 
 ### Python
 
@@ -435,6 +505,16 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [python-allreduce](bugs/python-allreduce.md) | mpi4py's `comm.allreduce` hung the survivors of a death |
 | [python-dropped-buffers](bugs/python-dropped-buffers.md) | Python freed the buffers of messages that were under way |
 | [python-uncaught](bugs/python-uncaught.md) | An uncaught Python exception hung the job, or crashed its rank |
+| [python_abort_thread](bugs/python_abort_thread.md) | An abort lost a threaded Python rank's last lines |
+| [python_atexit_finalize](bugs/python_atexit_finalize.md) | A script that registered `MPI.Finalize` with `atexit` hung its job |
+| [python_error_awaits_grant](bugs/python_error_awaits_grant.md) | In Python, a dead target's error waited for another target's lock |
+| [python_extension](bugs/python_extension.md) | Keeping Python's buffers hindered compiled code and the collector |
+| [python_finalize_skipped](bugs/python_finalize_skipped.md) | `MPI.Finalize` did nothing after a console had caught an exception |
+| [python_freed_memory](bugs/python_freed_memory.md) | Python's windows and sends served freed memory |
+| [python_large_reduce](bugs/python_large_reduce.md) | mpi4py's reductions of objects failed at 2 GiB, and its `pkl5` hung after a death |
+| [python_numpy_rank](bugs/python_numpy_rank.md) | The `tidelock` module refused NumPy's integers as ranks |
+| [python_open_edge](bugs/python_open_edge.md) | In Python, a neighbourhood collective wrote old bytes over received ones |
+| [python_pool_death](bugs/python_pool_death.md) | A death in a pool of `mpi4py.futures` hung the job |
 
 ### Starting a job
 
@@ -457,6 +537,19 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [unlike_hosts](bugs/unlike_hosts.md) | The launcher's host is unlike the others |
 | [wrapped_ranks](bugs/wrapped_ranks.md) | A rank under a wrapper outlived its engine |
 | [wrapper_descriptor](bugs/wrapper_descriptor.md) | A rank wrote into a file that its wrapper had opened |
+| [added_node_drains](bugs/added_node_drains.md) | Slurm's drain of an added node was missed |
+| [booting_node](bugs/booting_node.md) | A rebooting node stopped the start |
+| [crowded_start](bugs/crowded_start.md) | A stranger's idle connections stopped a start |
+| [identical_share](bugs/identical_share.md) | A waiting share with the same command joins the next job |
+| [joiner_timeout](bugs/joiner_timeout.md) | A joining host counted suspensions against the time limit |
+| [key_in_slurm_log](bugs/key_in_slurm_log.md) | The key showed in Slurm's logs |
+| [next_share](bugs/next_share.md) | The engine of a finished job refused the next |
+| [orphan_calls_next_job](bugs/orphan_calls_next_job.md) | A new mpiexec took an old job's agents for its own |
+| [resubmitted](bugs/resubmitted.md) | A submitted job trusted the variables of its submitter |
+| [slurm_exclusive](bugs/slurm_exclusive.md) | With SLURM_EXCLUSIVE set, no job started |
+| [srun_one_task](bugs/srun_one_task.md) | A step of one task ignored its options |
+| [taken_port](bugs/taken_port.md) | Under srun, one node's failure held the others |
+| [user_folders](bugs/user_folders.md) | Ranks on other hosts lacked the user's XDG folders |
 
 ### Ending a job
 
@@ -474,6 +567,11 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [lost_group](bugs/lost_group.md) | A job that lost all its working ranks exited 0 |
 | [session_end](bugs/session_end.md) | One crash took every host that the crashed one had started |
 | [stay_after_end](bugs/stay_after_end.md) | A complete job exited 124 or 143 |
+| [abort_storm](bugs/abort_storm.md) | An abort during a cut raised a storm of datagrams |
+| [killed_leaver](bugs/killed_leaver.md) | A rank that died in MPI_Finalize was never reported |
+| [outlived_by_joiners](bugs/outlived_by_joiners.md) | mpiexec failed a job that ran on elsewhere |
+| [python_killed_writer](bugs/python_killed_writer.md) | A handler alone excused a kill after MPI_Finalize |
+| [srun_survived](bugs/srun_survived.md) | Under srun, a survived death gives a status other than 0 |
 
 ### Signals and suspension
 
@@ -506,6 +604,10 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [stopped_backlog](bugs/stopped_backlog.md) | A job that ended while mpiexec was stopped gave status 1 |
 | [stopped_launcher](bugs/stopped_launcher.md) | Output reordered under a stopped mpiexec |
 | [tty_output](bugs/tty_output.md) | No /dev/tty for ranks |
+| [crash_with_output](bugs/crash_with_output.md) | Output died with a host, and the status was 0 |
+| [foreign_spool](bugs/foreign_spool.md) | Output could go to another user's file, and the tool took a readable key |
+| [hangup_cuts_input](bugs/hangup_cuts_input.md) | A hangup cut the input, and the job succeeded |
+| [reserve_in_small_folder](bugs/reserve_in_small_folder.md) | The reserve for output filled a small folder |
 
 ### What ranks leave running
 
@@ -521,6 +623,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [polling_wrapper](bugs/polling_wrapper.md) | A rank's exit code was lost under a wrapper that reaped it late |
 | [sleeping_helper](bugs/sleeping_helper.md) | A helper that sleeps before it writes is killed, with status 0 |
 | [slow_filter](bugs/slow_filter.md) | The output of a filter that outlived its rank was read slowly |
+| [background_rank](bugs/background_rank.md) | Every program failed in MPI_Init, and the status was 0 |
+| [launcher_outer_proc](bugs/launcher_outer_proc.md) | The launcher read other processes' entries in an outer /proc |
 
 ### The `tidelock` command and events
 
@@ -534,6 +638,43 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [unseen_save](bugs/unseen_save.md) | `tidelock status` showed ranks that were stuck in a save as running |
 | [wrong_target](bugs/wrong_target.md) | `tidelock` killed the wrong machine, job or rank |
 
+### Ensembles of unchanged models
+
+| Entry | Subject |
+|---|---|
+| [archived-member-runs-again](bugs/archived-member-runs-again.md) | After a full disk, a done member that was moved away ran again |
+| [background-member](bugs/background-member.md) | A member whose script did not wait for the model was done |
+| [backup-with-later-log](bugs/backup-with-later-log.md) | A backup could call a member done of which it held only the start |
+| [bad-host-fails-members](bugs/bad-host-fails-members.md) | One bad host failed most members |
+| [chatty-member-closes-machines](bugs/chatty-member-closes-machines.md) | One member whose output passed `ulimit -f` closed every machine |
+| [check-output-unsynced](bugs/check-output-unsynced.md) | What the check wrote was not synced by its host |
+| [command-moves-its-folder](bugs/command-moves-its-folder.md) | A command that moved its folder closed the machine |
+| [comment-after-member-name](bugs/comment-after-member-name.md) | A comment after a member's name made a new member |
+| [drained-share-of-ensemble](bugs/drained-share-of-ensemble.md) | A drained host of a `--self` ensemble exited with 75 |
+| [ensemble-end-beside-silence](bugs/ensemble-end-beside-silence.md) | A complete ensemble gave 75 on a host that had been cut off, while another was silent |
+| [folder-hangs-on-one-host](bugs/folder-hangs-on-one-host.md) | A folder that hung on one host held up the whole ensemble |
+| [full-disk-charged-to-member](bugs/full-disk-charged-to-member.md) | A full disk was charged to the member |
+| [kill-zero-ends-machines](bugs/kill-zero-ends-machines.md) | One member's `kill 0` took out every machine |
+| [later-program-not-found](bugs/later-program-not-found.md) | A check whose script was not found passed |
+| [leave-slow-with-nowhere-to-go](bugs/leave-slow-with-nowhere-to-go.md) | `--leave-slow` stopped a member that had nowhere to go |
+| [member-done-after-failed-sync](bugs/member-done-after-failed-sync.md) | A failed `fsync` was repeated, and the member was done |
+| [member-done-after-late-death](bugs/member-done-after-late-death.md) | Ranks that died after `MPI_Finalize` made a member done |
+| [member-done-with-cut-archive](bugs/member-done-with-cut-archive.md) | A member was done although its background step was killed |
+| [member-half-synced](bugs/member-half-synced.md) | One vanished subfolder left a member's results unsynced |
+| [old-run-writes-into-new](bugs/old-run-writes-into-new.md) | A run whose folder was deleted wrote into the next run's members |
+| [packer-killed-under-its-script](bugs/packer-killed-under-its-script.md) | A background step that is killed while its script runs goes unseen |
+| [prepare-text-rewritten](bugs/prepare-text-rewritten.md) | The text of a prepare command was rewritten |
+| [previous-skips-an-attempt](bugs/previous-skips-an-attempt.md) | `TIDELOCK_PREVIOUS` skipped an attempt that had run |
+| [report-after-freeze](bugs/report-after-freeze.md) | After a freeze, the report gave attempts 0.0 s |
+| [scancel-marks-members](bugs/scancel-marks-members.md) | `scancel` marked unfinished members as done or failed |
+| [setsid-member](bugs/setsid-member.md) | A model under `setsid` was done with no result |
+| [short-freeze-fails-member](bugs/short-freeze-fails-member.md) | A freeze of 6 s failed a member for good |
+| [short-members-leave-slots-idle](bugs/short-members-leave-slots-idle.md) | Members of one second leave slots idle |
+| [sigterm-cuts-filter](bugs/sigterm-cuts-filter.md) | `SIGTERM` killed a filter, and the member was done |
+| [stdout-emptied-through-link](bugs/stdout-emptied-through-link.md) | An attempt emptied the last one's `stdout` |
+| [tidy-monitor-fails-member](bugs/tidy-monitor-fails-member.md) | A monitor that tidied up after `kill` failed its member |
+| [unrunnable-program-fails-members](bugs/unrunnable-program-fails-members.md) | A missing interpreter failed every member |
+
 ### The guide and the ensemble
 
 | Entry | Subject |
@@ -543,6 +684,11 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [guide-recipes](bugs/guide-recipes.md) | The guide's programs went wrong in four ordinary situations |
 | [guide-start](bugs/guide-start.md) | The guide's Fortran program did not survive a death during its start |
 | [guide_no_answer](bugs/guide_no_answer.md) | The guide's survivor.c could succeed with no answer |
+| [late_substitute](bugs/late_substitute.md) | The example gave the right answer, and exited with 1 |
+| [lost_refuge](bugs/lost_refuge.md) | The example's last regulars evicted themselves |
+| [mitgcm_global_pickup](bugs/mitgcm_global_pickup.md) | MITgcm resumed from a pickup that lacked one rank's tile |
+| [mitgcm_set_twice](bugs/mitgcm_set_twice.md) | A recipe took the first of two settings, and the model the last |
+| [stop_undoes_member](bugs/stop_undoes_member.md) | A shrunken group of the example replaced a whole group's save |
 
 ## Paths not taken
 
@@ -550,7 +696,6 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 
 | Subject | Patch | What it has | Entry |
 |---|---|---|---|
-| Epochs and locks | [ask-for-other-windows](paths/ask-for-other-windows.patch) | A fix for the loss through a second window, which is not fully tested | [bugs/told-through-another-window](bugs/told-through-another-window.md) |
 | Within a machine | [local-bounds](paths/local-bounds.patch) | The programs that timed bare copies | [gate-steps](gate-steps.md) |
 | | [stepped-writes](paths/stepped-writes.patch) | Writes in steps | [single-stores](single-stores.md) |
 | | [regain-gate](paths/regain-gate.patch) | A thread waits for another thread to finish its sync | [wide-sweep](wide-sweep.md) |
