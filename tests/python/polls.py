@@ -14,7 +14,7 @@ if world.rank == 3:
 try:
     if world.rank == 2:
         pair.recv()
-    has_come = world.Irecv(bytearray(1), 3).Test if world.rank else lambda: world.Iprobe(3)
+    has_come = world.Irecv(bytearray(1), 3).Test if world.rank else lambda: world.Probe(3)
     while not has_come():
         time.sleep(0.01)
 except MPI.Exception as error:

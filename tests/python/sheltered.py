@@ -69,11 +69,12 @@ def check(owner, name, arguments, n):
 def check_reads():
     win = MPI.Win.Create(array("i", [me + 1] * 1000), 4, comm=world)
     other = (me + 1) % ranks
-    got, fetched, plain = (array("i", [0] * 1000) for _ in range(3))
+    got, fetched, plain, kept = (array("i", [0] * 1000) for _ in range(4))
     win.Lock_all()
     requests = [win.Rget(got, other)]
     requests.append(win.Rget_accumulate(array("i", plain), fetched, other, op=MPI.NO_OP))
     win.Get(plain, other)
+    win.Get(kept, other)
     try:
         win.Get(got, ranks)
     except MPI.Exception:
@@ -81,7 +82,7 @@ def check_reads():
         others = [array("i", [-1] * 1000) for _ in range(20)]
     MPI.Request.Waitall(requests)
     win.Unlock_all()
-    assert {got[-1], fetched[-1]} == {other + 1}
+    assert {got[-1], fetched[-1], *kept} == {other + 1}
     assert all(each.count(-1) == 1000 for each in others), "a get has filled freed memory"
     win.Free()
 

@@ -26,6 +26,27 @@ bool cannot_call_mpi(const Call& call) {
          (symbol != nullptr && (symbol->has("INTRINSIC") || symbol->has(" PURE")));
 }
 
+// The dump shows no call of a finalizer, but names it in the table of its type.
+bool may_be_finalized(const Symbol& object, const Scope& scope, int depth = 0) {
+  if (object.type.starts_with("CLASS ")) return true;
+  constexpr Text kDerived = "DERIVED ";
+  if (!object.type.starts_with(kDerived) || depth == kDeepest) return false;
+  const Text name = object.type.substr(kDerived.size());
+  const Symbol* type = scope.find_type(name);
+  return scope.has_finalizer(name) ||
+         (type != nullptr && std::ranges::any_of(type->components, [&](const Symbol& component) {
+            return may_be_finalized(component, scope, depth + 1);
+          }));
+}
+
+bool may_finalize_a_local(const Scope& scope) {
+  return std::ranges::any_of(scope.symbols, [&](const auto& entry) {
+    const Symbol& symbol = entry.second;
+    return symbol.has("(VARIABLE") && !symbol.has("DUMMY") && !symbol.has("USE-ASSOC") &&
+           !symbol.name.starts_with("__") && may_be_finalized(symbol, scope);
+  });
+}
+
 }  // namespace
 
 Callees::Callees(const std::deque<Dump>& dumps) {
@@ -63,7 +84,7 @@ bool Callees::may_complete(const Scope& procedure, const Call* start, int depth)
   const bool hides_function = std::ranges::any_of(procedure.symbols, [&](const auto& entry) {
     const Symbol& symbol = entry.second;
     return symbol.has("FUNCTION") && symbol.has("OUTER-DEPENDENCY") && !symbol.has("INTRINSIC") &&
-           generic_name(symbol.name).empty() &&
+           !symbol.has(" PURE") && generic_name(symbol.name).empty() &&
            std::ranges::count(procedure.calls, symbol.name, &Call::name) == 0;
   });
   const auto may_end = [&](const Call& call) {
@@ -75,6 +96,10 @@ bool Callees::may_complete(const Scope& procedure, const Call* start, int depth)
     const Scope* callee = procedure_of(call);
     return callee == nullptr || depth == kDeepest || may_complete(*callee, nullptr, depth + 1);
   };
+  for (const Scope* scope = start != nullptr ? start->scope : &procedure;
+       is_within(scope, &procedure); scope = scope->host) {
+    if (may_finalize_a_local(*scope)) return true;
+  }
   return hides_function || std::ranges::any_of(procedure.calls, may_end);
 }
 

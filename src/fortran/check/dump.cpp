@@ -1,5 +1,6 @@
 #include "fortran/check/dump.hpp"
 
+#include <algorithm>
 #include <cctype>
 #include <utility>
 
@@ -10,6 +11,13 @@ bool remove_prefix(Text& text, Text prefix) {
   if (!text.starts_with(prefix)) return false;
   text = trimmed(text.substr(prefix.size()));
   return true;
+}
+
+// A type's name has a capital, which tells it from its constructor's.
+std::string as_type(Text wanted) {
+  std::string name(wanted);
+  if (!name.empty()) name[0] = static_cast<char>(std::toupper(name[0]));
+  return name;
 }
 
 Text module_of(const Symbol& symbol) {
@@ -116,6 +124,8 @@ class Reader {
       symbol_->shape = trimmed(take_group(line));
     } else if (remove_prefix(line, "Formal arglist:")) {
       symbol_->dummies = line;
+    } else if (line.starts_with("value: __vtype_") && contains(line, ":__final_")) {
+      open_.back().scope->final_tables.push_back(symbol_->name);
     } else if (line.starts_with('(')) {
       add_component(take_group(line));
     }
@@ -219,11 +229,14 @@ const Symbol* Scope::find_original(Text wanted) const {
   return only_one(this, wanted, find(wanted), false);
 }
 
-// A type's name has a capital, which tells it from its constructor's.
 const Symbol* Scope::find_type(Text wanted) const {
-  std::string name(wanted);
-  if (!name.empty()) name[0] = static_cast<char>(std::toupper(name[0]));
-  return only_one(this, wanted, find(name), true);
+  return only_one(this, wanted, find(as_type(wanted)), true);
+}
+
+bool Scope::has_finalizer(Text type) const {
+  const auto is_its = [&](Text table) { return table.ends_with(as_type(type)); };
+  return std::ranges::any_of(final_tables, is_its) ||
+         (host != nullptr && host->has_finalizer(type));
 }
 
 Dump::Dump(std::string source_file, std::string printed)

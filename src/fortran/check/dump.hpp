@@ -40,6 +40,7 @@ struct Scope {
   const Symbol* find(Text wanted) const;
   const Symbol* find_original(Text wanted) const;  // by its own name; null too if that is ambiguous
   const Symbol* find_type(Text wanted) const;
+  bool has_finalizer(Text type) const;
   const Scope& procedure() const {
     return name.empty() && host != nullptr ? host->procedure() : *this;
   }
@@ -49,6 +50,7 @@ struct Scope {
   std::unordered_map<Text, Symbol> symbols;
   // The dump calls a symbol by its own name, even where `use` has given it another, or none.
   std::unordered_multimap<Text, const Symbol*> renamed;
+  std::vector<Text> final_tables;  // of the types that have finalizers, such as __vtab_halos_Guard
   std::vector<Call> calls;  // of a procedure and its constructs, but for those under `if (.false.)`
 };
 

@@ -34,7 +34,10 @@ void let_go_of_buffers() try { message::shelter_requests(); } catch (const std::
 template <class Handle>
 HandlerCall raise_on(const char* function, const Handle& owner, const std::exception& cause) {
   std::optional<port::UseOfReserve> use;  // even saying that memory has run out takes some
-  if (dynamic_cast<const std::bad_alloc*>(&cause) != nullptr) use.emplace();
+  if (dynamic_cast<const std::bad_alloc*>(&cause) != nullptr ||
+      dynamic_cast<const port::ReserveSpent*>(&cause) != nullptr) {
+    use.emplace();
+  }
   Error error = as_error(cause);
   error.in(function);
   if (phase == Phase::kRunning && port::python::is_running()) let_go_of_buffers();

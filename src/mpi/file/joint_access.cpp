@@ -1,5 +1,7 @@
 #include "mpi/file/joint_access.hpp"
 
+#include <thread>
+
 #include "mpi/file/merge.hpp"
 #include "mpi/file/share.hpp"
 
@@ -48,6 +50,12 @@ struct CommonFacts {
   int active = 0;  // ranks that have any bytes
 };
 
+struct Anyone {
+  void add(const Anyone& lower) { waits |= lower.waits; }
+
+  bool waits;
+};
+
 // A failed exchange destroys its routine, even while the program is in some other call.
 struct EarlyExit {
   ~EarlyExit() {
@@ -94,6 +102,23 @@ void JointAccess::await_earlier_holders() {
   if (uncut_) access_->walk = *uncut_;
   access_->await_earlier_holders();
   if (uncut_) end_with_file();
+}
+
+// A nonblocking read may not wait, so its ranks meet until each has found its bytes free.
+Routine JointAccess::outlast_earlier_holders(Exchange& exchange) {
+  Guard guard(access_->storage, Survey::of(uncut_.value_or(access_->walk)).span, Guard::Use::kRead,
+              Guard::Need::kIfPossible, std::defer_lock);
+  for (bool is_free = at_once_;; std::this_thread::sleep_for(200us)) {
+    first_error_.attempt([&] {
+      if (is_free || !guard.try_and_park()) return;
+      is_free = true;
+      guard.release();
+      if (uncut_) end_with_file();
+    });
+    Anyone anyone{!is_free && first_error_.good()};
+    co_await share(exchange, anyone);
+    if (!anyone.waits) break;
+  }
 }
 
 // Any writer may rely on another rank's lock on a window, and so waits to hear.
@@ -149,8 +174,12 @@ Routine JointAccess::transfer(Exchange& exchange) {
   if (at_once_) run_alone();
   all.refused = !first_error_.good();
   co_await share(exchange, all);
-  if (may_wait_ && !all.refused && all.has_guests()) {
-    first_error_.attempt([&] { await_earlier_holders(); });
+  if ((may_wait_ || all.writers == 0) && !all.refused && all.has_guests()) {
+    if (may_wait_) {
+      first_error_.attempt([&] { await_earlier_holders(); });
+    } else {
+      co_await outlast_earlier_holders(exchange);
+    }
     all = own_outlook();
     all.refused = !first_error_.good();
     co_await share(exchange, all);

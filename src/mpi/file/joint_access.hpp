@@ -32,6 +32,7 @@ class JointAccess final : public rma::LockedWork {
   void end_with_file();
   void write_part();
   void await_earlier_holders();
+  collective::Routine outlast_earlier_holders(collective::Exchange& exchange);
   collective::Routine transfer(collective::Exchange& exchange);
 
   std::shared_ptr<File> file_;

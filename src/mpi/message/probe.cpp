@@ -51,14 +51,7 @@ bool probe(int source, int tag, MPI_Comm comm, bool blocking, MPI_Message* handl
     port::wait();
     arrival = look(*on, wanted);
   }
-  if (arrival == nullptr) {
-    // These send nothing that an inquiry could overtake, so all of them can share its answer.
-    static auto& probe_of_tests = *new FinalizeProbe;
-    if (!probe_of_tests.is_due()) return false;
-    if (const auto rank = probe_of_tests.finalized_peer(awaited(), on.get(), true))
-      throw absence_of(*rank);
-    return false;
-  }
+  if (arrival == nullptr) return false;
   copy_status(status, status_of(arrival->route.envelope, arrival->bytes));
   if (handle != nullptr) {
     *handle = matched.insert(std::make_shared<Matched>(Matched{receiver.claim(*arrival), on}));

@@ -14,18 +14,26 @@
 namespace tidelock::mpi::message {
 
 // Runs `wait` to its end. If memory runs out, `at_shortage` comes before a second try.
+// Spilled messages still need room for their envelopes. Without that it throws ReserveSpent.
 template <class Wait, class Action = void (*)()>
 void see_through(
     Wait wait, Action at_shortage = [] {}) {
+  bool is_over = true;
   port::without_fail(wait, [&] {
     ++Spill::users;
     at_shortage();
-    wait();
+    try {
+      const port::PartOfReserve for_leaving;
+      wait();
+    } catch (const std::bad_alloc&) {
+      is_over = false;
+    }
     --Spill::users;
   });
+  if (!is_over) throw port::ReserveSpent();
 }
 
-// `wait` waits for `transfer`. Throws std::bad_alloc only if that is sure never to be matched.
+// `wait` waits for `transfer`. Gives MPI_ERR_NO_MEM only if that is sure never to be matched.
 template <class Wait>
 void complete_or_withdraw(Request& transfer, Wait wait) {
   see_through(wait, [&] { transfer.cancel(); });

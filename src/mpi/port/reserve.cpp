@@ -12,7 +12,7 @@ namespace {
 
 // In blocks, so that a step which keeps some of it does not use it all up.
 constexpr std::size_t kBlockBytes = 8 << 10;
-std::array<void*, 4> blocks{};
+std::array<void*, 5> blocks{};
 int uses = 0;
 
 [[gnu::constructor]] void refill() {
@@ -29,6 +29,10 @@ UseOfReserve::UseOfReserve() {
 UseOfReserve::~UseOfReserve() {
   if (--uses == 0) refill();
 }
+
+PartOfReserve::PartOfReserve() : block_(std::malloc(kBlockBytes)) {}
+
+PartOfReserve::~PartOfReserve() { std::free(block_); }
 
 void die_of(const std::exception& cause) {
   std::fprintf(stderr, "Tidelock: rank %u cannot handle its input, and ends: %s\n", my_rank(),

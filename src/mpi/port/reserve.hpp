@@ -15,6 +15,25 @@ class UseOfReserve {
   UseOfReserve& operator=(const UseOfReserve&) = delete;
 };
 
+// Made while the reserve is in use, it keeps some from a step that might take all of it.
+class PartOfReserve {
+ public:
+  PartOfReserve();
+  ~PartOfReserve();
+  PartOfReserve(const PartOfReserve&) = delete;
+  PartOfReserve& operator=(const PartOfReserve&) = delete;
+
+ private:
+  void* block_;
+};
+
+// Ends a call that may have taken effect, which MPI_ERR_NO_MEM would deny.
+struct ReserveSpent : std::exception {
+  const char* what() const noexcept override {
+    return "memory ran out, and the call may have taken effect";
+  }
+};
+
 // Input that is half handled can be neither repeated nor skipped. The others can survive a death.
 [[noreturn]] void die_of(const std::exception& cause);
 
