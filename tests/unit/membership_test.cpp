@@ -40,6 +40,7 @@ class MembershipTest : public testing::Test {
     }
     void all_finalized(WorldId /*world*/) override { finalized = true; }
     void job_failed(const Verdict& /*flaw*/) override { has_flaw = true; }
+    void rank_evicted(Rank /*rank*/) override { ++evictions; }
     void dismiss_ranks() override { ++dismissals; }
     void job_ended(const Verdict& result) override { verdict = result; }
 
@@ -51,6 +52,7 @@ class MembershipTest : public testing::Test {
     int sent = 0;
     int changes = 0;
     int dismissals = 0;
+    int evictions = 0;
     std::vector<Rank> failed;
     std::vector<ContextId> revoked;
     bool finalized = false;
@@ -119,6 +121,29 @@ class MembershipTest : public testing::Test {
     unheard_ = {3, 4};
     at(4).announce_progress(finished(last), now_);
     run(20s);
+  }
+
+  // m4 sleeps for `length`, and wakes just after it and m3 have been cut off from the rest.
+  void wake_behind_a_cut(Time length) {
+    start(5, 1, kTolerant, 10s);
+    isolated_ = asleep_ = {4};
+    run(length - 2s);
+    deaf_ = unheard_ = {3, 4};
+    run(2s);
+    isolated_ = asleep_ = {};
+    run(500ms);
+  }
+
+  void complain(MachineId complainant, MachineId partner) {
+    run(8s);
+    at(complainant).stream_stalled(partner, now_ - 8s, now_);
+    run(100ms);
+  }
+
+  void heal_cut() {
+    run(200ms);
+    deaf_ = unheard_ = {};
+    run(4s);
   }
 
   // Stops within a tick of m1, whose ranks have ended, giving up hope of m0.
@@ -475,15 +500,50 @@ TEST_F(MembershipTest, AStuckMachineThatKeepsFallingSilentAndReturningIsExpelled
 TEST_F(MembershipTest, ASickMachineThatPassesItsTrialsCostsOneHealthyOneAtMost) {
   start(5, 1, kTolerant);
   for (const MachineId partner : {4, 3}) {
-    const Time stalled = now_;
-    run(8s);
-    at(1).stream_stalled(partner, stalled, now_);
-    run(100ms);
+    complain(1, partner);
     for (const MachineId id : {MachineId{1}, partner}) at(id).trial_passed(32, now_);
     run(4s);
   }
   EXPECT_EQ(at(0).state(1), MachineState::kExpelled);
   EXPECT_EQ(at(0).state(3), MachineState::kLive);
+}
+
+TEST_F(MembershipTest, AMachineIsNotBlamedForAPairInWhichItWasTheBetterEnd) {
+  start(5, 1, kTolerant);
+  for (const MachineId partner : {4, 3}) {
+    complain(1, partner);
+    at(1).trial_passed(32, now_);
+    at(partner).trial_passed(partner == 4 ? 8 : 32, now_);
+    run(4s);
+    EXPECT_EQ(at(0).state(partner), MachineState::kExpelled);
+  }
+}
+
+TEST_F(MembershipTest, AnExpelledMachineHarmsNobodyThroughOneThatHasNotHeard) {
+  wake_behind_a_cut(11s);
+  ASSERT_EQ(at(0).state(4), MachineState::kExpelled);
+  ASSERT_EQ(at(3).state(4), MachineState::kLive);
+  for (const Rank rank : {0, 3}) at(4).announce_eviction(rank, now_);
+  at(4).announce_abort({7, "late"}, now_);
+  heal_cut();
+  for (MachineId id = 0; id < 4; ++id) {
+    EXPECT_EQ(machines_[id].evictions, 0);
+    EXPECT_TRUE(at(id).is_running());
+  }
+}
+
+TEST_F(MembershipTest, AMachineThatWasNearlyExpelledStillEvicts) {
+  wake_behind_a_cut(8500ms);
+  for (const Rank rank : {0, 3}) at(4).announce_eviction(rank, now_);
+  heal_cut();
+  for (const MachineId id : {0, 3}) EXPECT_EQ(machines_[id].evictions, 1);
+}
+
+TEST_F(MembershipTest, AMachineThatWasNearlyExpelledStillAborts) {
+  wake_behind_a_cut(8500ms);
+  at(4).announce_abort({7, "late"}, now_);
+  heal_cut();
+  expect_verdict(7, "late");
 }
 
 TEST_F(MembershipTest, MachinesThatAreNotHeardFailAJobThatTheRestFail) {

@@ -242,6 +242,19 @@ def test_an_eviction_kills_a_stopped_rank_although_its_caller_dies_at_once(start
     ranks.finish()
 
 
+def test_an_expelled_machine_evicts_nobody(start):
+    ranks = start(3, 3, options=["--expel-after", 5])
+    stop_machine(ranks[0])
+    ranks.order([0], "evict 1")
+    ranks.job.wait_for("expelled")
+    os.killpg(ranks[0]["group"], signal.SIGCONT)
+    ranks.results([0])
+    time.sleep(0.3)
+    ranks.do([1, 2], "evict 0")
+    ranks.finish()
+    assert 1 not in [record["rank"] for record in ranks.events("rank_failed")]
+
+
 @pytest.mark.parametrize(
     "order, status", [("finalize 0", 0), ("finalize 3", 3), ("abort 7", 7), (None, 137)]
 )

@@ -1,6 +1,7 @@
 #include "launch/machine/attempt_processes.hpp"
 
 #include <fcntl.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
@@ -8,7 +9,9 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/proc.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/process.hpp"
 #include "launch/system/process_state.hpp"
 #include "launch/system/text.hpp"
 
@@ -23,8 +26,9 @@ std::vector<pid_t> own_children() {
     const Fd list(open((thread.path() / "children").c_str(), O_RDONLY | O_CLOEXEC));
     if (!list && (errno == ENOENT || errno == ESRCH)) continue;  // the thread has ended
     const std::string text = read_to_end(checked(list.get(), "cannot list processes"));
-    for (const std::string& child : split(text, " ")) children.push_back(std::stoi(child));
+    for (const std::string& child : split(text, " ")) children.push_back(id_in("/proc/" + child));
   }
+  std::erase(children, 0);
   return children;
 }
 
@@ -36,9 +40,19 @@ ProcessMark mark_for(WorldId world, std::uint64_t place, std::uint64_t places) {
   return top - number_of(world) % std::max<rlim_t>(top / places, 1) * places - place;
 }
 
-bool set_apart(ProcessMark mark) {
+// A leader could not call setsid(), so a short-lived child founds the group.
+bool set_apart(ProcessMark mark, const char* lifeline) {
+  const pid_t founder = vfork();           // NOLINT(*vfork,*-unsafe-functions)
+  if (founder == 0) _exit(setpgid(0, 0));  // NOLINT(*Vfork)
+  if (founder < 0 || setpgid(0, founder) != 0) return false;
+  waitpid(founder, nullptr, 0);
+  Fd own_end(
+      open(lifeline, O_RDONLY | O_NONBLOCK));  // NOLINT(*-cloexec-open): the program inherits it
+  if (!own_end) return false;
+  kill_own_group_on_hangup(own_end);
+  own_end.release();
   const rlimit limit{mark, mark};
-  return setpgid(0, 0) == 0 && setrlimit(RLIMIT_LOCKS, &limit) == 0;
+  return setrlimit(RLIMIT_LOCKS, &limit) == 0;
 }
 
 std::optional<ProcessMark> mark_of(pid_t pid) {

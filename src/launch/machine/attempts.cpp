@@ -5,7 +5,9 @@
 #include <csignal>
 
 #include "base/format.hpp"
+#include "base/local_socket.hpp"
 #include "launch/link/pulse.hpp"
+#include "launch/machine/command_paths.hpp"
 #include "protocol/disk/files.hpp"
 
 namespace tidelock::launch {
@@ -28,6 +30,27 @@ void write_output(const AttemptSpec& spec) {
   spec.folder->setup().try_writing();
 }
 
+// A member can bring some errors on itself, and would then close one machine after another.
+bool lies_with_folder(const std::exception& error, const AttemptSpec& spec) try {
+  constexpr std::array kOwn{EFBIG, ENAMETOOLONG, ELOOP, EISDIR, ENOTDIR, ENOENT, EACCES, EPERM};
+  const auto* of_file = dynamic_cast<const protocol::disk::FileError*>(&error);
+  if (of_file == nullptr) return false;
+  if (std::ranges::count(kOwn, of_file->code()) == 0) return true;
+  spec.folder->setup().try_writing();
+  return false;
+} catch (const protocol::disk::FileError&) {
+  return true;
+}
+
+void require_programs(const AttemptSpec& spec, const std::string& command) {
+  const std::string& origin = spec.machine->plan.programs[0].directory;
+  if (const auto missed = missed_program(command, origin, spec.folder->own_path()))
+    throw std::runtime_error(
+        formatted("{} is not in the attempt's folder; give its absolute path, since only a "
+                  "command's first word is looked for in {}",
+                  *missed, origin));
+}
+
 // Filters and the like get as long as they do after a job.
 void collect(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
   const Plan& plan = spec.machine->plan;
@@ -42,6 +65,11 @@ void collect(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
   const auto killed = any_left ? kill_marked(spec.marks(!is_killed)) : std::nullopt;
   write_output(spec);
   if (!is_killed) spec.folder->sync();
+  while (const Fd caller{accept4(spec.late_programs.get(), nullptr, nullptr, SOCK_CLOEXEC)}) {
+    if (!is_killed && own_process_behind(caller.get()))
+      throw std::runtime_error(
+          "a program called MPI_Init after its rank had ended; the rank's script must wait for it");
+  }
   if (!any_left || is_killed || plan.limits.linger_s == 0) return;
   throw std::runtime_error(formatted(
       "output may be lost: a rank left {} running on {}, which had to be killed; see --linger",
@@ -68,6 +96,7 @@ Attempts::Attempts(std::shared_ptr<const LaterRanks> machine, MachineId self, Ra
 
 void Attempts::start(engine::Engine& engine, int lifeline) {
   engine_ = &engine;
+  lifeline_ = lifeline;
   errands_->watch(engine.poller(), [this] { errands_->run(); });
   termination_.emplace(engine.poller(), std::initializer_list<int>{SIGTERM}, [this](int) {
     had_sigterm_ = true;
@@ -92,8 +121,12 @@ void Attempts::begin_attempt(WorldId world) {
     spec.rank_marks[rank] = mark_for(world, slot, 2 * slots);
     spec.command_mark = mark_for(world, slots + slot, 2 * slots);
   }
+  spec.lifeline = formatted("/proc/self/fd/{}", lifeline_);
+  spec.late_programs = listen_locally(SOCK_NONBLOCK);
   spec.thread = AttemptThread::start(spec.folder, spec.rank_marks.size() < entry.end - entry.first);
   attempts_[world] = {std::make_shared<AttemptSpec>(std::move(spec)), clock_.running()};
+  // One that is put on a slow machine had no other place.
+  attempts_[world].leaves_slow = options_.leave_slow && !engine_->health(self_).slowness;
   handlers_.counted(1);
 }
 
@@ -105,6 +138,7 @@ void Attempts::end_attempt(WorldId world) {
         kill_marked(spec.marks(false));
       },
       [] {});
+  if (!attempts_.at(world).dismiss_at) blamed_at_.reset();
   attempts_.erase(world);
   handlers_.counted(-1);
 }
@@ -116,7 +150,11 @@ std::function<RankSpec()> Attempts::specify_rank(Rank rank) const {
 }
 
 void Attempts::rank_not_started(Rank rank, const std::string& why) {
-  engine_->abort_world(engine_->directory().world_of(rank), {126, why});
+  const WorldId world = engine_->directory().world_of(rank);
+  // All members have the same program, unlike their input.
+  if (why.starts_with("cannot run ") && attempts_.contains(world))
+    blame_machine(world, AttemptCause::kUnrunnable, why, false);
+  engine_->abort_world(world, {protocol::kUnrunnableStatus, why});
 }
 
 void Attempts::in_thread(WorldId world, std::function<void(const AttemptSpec&)> task,
@@ -126,7 +164,7 @@ void Attempts::in_thread(WorldId world, std::function<void(const AttemptSpec&)> 
                           const Verdict& verdict, bool is_folders_fault) {
     const auto found = attempts_.find(world);
     if (found == attempts_.end() || found->second.step != step) return;  // it was given up
-    if (is_folders_fault) blame_folder(world, verdict.reason, has_waited);
+    if (is_folders_fault) blame_machine(world, AttemptCause::kStopped, verdict.reason, has_waited);
     verdict.status == 0 ? then() : conclude_step(world, verdict);
   };
   attempt.spec->thread->post(
@@ -137,21 +175,23 @@ void Attempts::in_thread(WorldId world, std::function<void(const AttemptSpec&)> 
           task(*spec);
         } catch (const std::exception& error) {
           verdict = {1, error.what()};
-          is_folders_fault = dynamic_cast<const protocol::disk::FileError*>(&error) != nullptr;
+          is_folders_fault = lies_with_folder(error, *spec);
         }
         errands->post([=] { finish(verdict, is_folders_fault); });
       });
 }
 
 // No budget limits these, so a machine whose trouble lasts must not draw one member after another.
-void Attempts::blame_folder(WorldId world, const std::string& why, bool has_waited) {
+void Attempts::blame_machine(WorldId world, AttemptCause cause, const std::string& why,
+                             bool has_waited) {
   advance_clock();
-  if (!folder_failed_at_) folder_failed_at_ = clock_.running();
-  const bool lasts = has_waited || attempts_.at(world).began >= *folder_failed_at_;
+  if (!blamed_at_) blamed_at_ = clock_.running();
+  const bool lasts = has_waited || attempts_.at(world).began >= *blamed_at_;
   if (lasts) engine_->close_slots();
-  engine_->stop_attempt(world, AttemptCause::kStopped,
-                        formatted("{} {}: {}", machine_->plan.hosts[self_].name,
-                                  lasts ? "takes no more members" : "could not write", why));
+  const std::string& host = machine_->plan.hosts[self_].name;
+  engine_->stop_attempt(
+      world, cause,
+      formatted("{}: {}", lasts ? host + " takes no more members" : "on " + host, why));
 }
 
 void Attempts::run_step(WorldId world, AttemptStep step) {
@@ -171,16 +211,10 @@ void Attempts::run_step(WorldId world, AttemptStep step) {
     in_thread(
         world, [killed = attempt.is_killed](const AttemptSpec& spec) { collect(spec, *killed); },
         [=, this] {
-          if (!*attempts_.at(world).is_killed && !runs_check_of(world)) folder_failed_at_.reset();
           conclude_step(world,
                         verdict_on(attempts_.at(world).strays, machine_->plan.hosts[self_].name));
         });
   }
-}
-
-bool Attempts::runs_check_of(WorldId world) const {
-  const Directory& directory = engine_->directory();
-  return has_check() && directory.is_on(directory.world(world).first, self_);
 }
 
 // A scheduler may signal children before their parents. So an end is taken for a process's own only
@@ -234,21 +268,15 @@ void Attempts::read_reports() {
       end_step(world, {126, "its command could not be started: " + why});
     } else {
       found->second.command = report.child;
-      found->second.tethers[report.child] = tether(-report.child);
     }
   }
 }
 
 void Attempts::rank_moved(Rank rank, pid_t pid) {
   const auto found = attempts_.find(engine_->directory().world_of(rank));
-  if (found == attempts_.end()) return;
-  Attempt& attempt = found->second;
-  if (pid == 0) {
-    process_ended(attempt);
-    attempt.strays.rank_ended(rank, clock_.running());
-  } else if (getpgid(pid) == pid || getpgid(pid) < 0) {  // its group may outlive it
-    attempt.tethers[pid] = tether(-pid);
-  }
+  if (pid != 0 || found == attempts_.end()) return;
+  process_ended(found->second);
+  found->second.strays.rank_ended(rank, clock_.running());
 }
 
 void Attempts::child_ended(pid_t pid, int wait_status, std::optional<ProcessMark> mark) {
@@ -276,17 +304,19 @@ void Attempts::command_ended(WorldId world, int wait_status) {
                 describe_wait_status(wait_status))};
   const auto number = protocol::AttemptId::of(engine_->directory().world(world)).number;
   const auto conclude = [=](const AttemptSpec& spec) {
+    if (!is_check) spec.folder->close();  // it may have put a link to scratch space there
     if (!is_check) spec.thread->empty_stdout();
     if (is_check) kill_marked({spec.command_mark});
     write_output(spec);
+    const EnsemblePlan& wishes = spec.machine->plan.ensemble;
+    require_programs(spec, is_check ? wishes.check : wishes.prepare);
     if (wait_status != 0) return;
     // Later attempts will take their restart files from this one, and no longer from an earlier
     // one.
-    if (is_check || number > 1) spec.folder->sync();
+    if (is_check || number > 1) spec.folder->sync(is_check);
     if (!is_check) spec.folder->setup().note_prepared();
   };
   in_thread(world, conclude, [=, this] {
-    if (is_check) folder_failed_at_.reset();
     is_check || wait_status != 0 ? conclude_step(world, verdict) : end_step(world, verdict);
   });
 }
@@ -356,7 +386,7 @@ void Attempts::watch(WorldId world, const Attempt& attempt) {
     engine_->stop_attempt(world, AttemptCause::kStopped, host + " had SIGTERM");
   } else if (health.draining) {
     engine_->stop_attempt(world, AttemptCause::kDrained, host + " is draining");
-  } else if (health.slowness && options_.leave_slow) {
+  } else if (health.slowness && attempt.leaves_slow) {
     engine_->stop_attempt(world, AttemptCause::kSlow, host + " is slow");
   } else if (limit > 0 && clock_.running() - attempt.began >= from_seconds(limit)) {
     engine_->stop_attempt(world, AttemptCause::kStalled,

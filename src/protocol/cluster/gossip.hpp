@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "protocol/cluster/doubts.hpp"
 #include "protocol/cluster/news.hpp"
 #include "protocol/cluster/overlay.hpp"
 #include "protocol/cluster/roster.hpp"
@@ -85,6 +86,7 @@ class Gossip {
   void send(MachineId to, const Datagram& datagram);
   void flood(const Datagram& datagram);
 
+  Doubts& doubts() { return doubts_; }
   const Roster& roster() const { return roster_; }
   void woke(Time slept, Time now) {
     detector_.woke(slept, now);
@@ -113,7 +115,8 @@ class Gossip {
   void grow(Time now);
   NewsBatch next_news(MachineId to);
   void review(Time now);
-  void send_heartbeat(Time now);
+  void take_turn(Time now);
+  void send_heartbeat(const Overlay::Contact& turn, Time now);
   void transmit(MachineId to, Bytes payload);
   void send_news(MachineId to);
   void send_news_ahead_of(const Datagram& datagram, MachineId to);
@@ -139,6 +142,7 @@ class Gossip {
   health::Account health_;
   Views views_;
   Roster roster_;
+  Doubts doubts_{self_, detector_, views_, roster_};
   News news_;
   Rounds rounds_{self_};
   MachineId established_ = static_cast<MachineId>(directory_.start().machines.size());  // so many
@@ -153,6 +157,7 @@ class Gossip {
   std::deque<Amendment> amendments_;
   Time ends_wished_at_{};  // or the last was granted
   int flushes_ = 0;        // since the last tick
+  Time next_quick_reply_ = Time::min();
   std::minstd_rand random_;
 
   struct Retirement {

@@ -74,6 +74,12 @@ struct Membership::Parts {
         [=, this, health = gossip.health().of(machine)] { host.health_changed(machine, health); });
   }
 
+  // Its word counts for nothing, even if a machine that has yet to hear passes it on.
+  bool is_expelled(std::uint64_t machine) const {
+    return machine < directory.machines() &&
+           gossip.roster().state(static_cast<MachineId>(machine)) == MachineState::kExpelled;
+  }
+
   bool is_first(Rank rank) const { return directory.world_of(rank) == kFirstWorld; }
 
   void heard(const NewsItem& item) {
@@ -89,7 +95,7 @@ struct Membership::Parts {
       return;
     }
     if (item.kind == NewsItem::Kind::kEvicted) {
-      if (directory.is_on(item.subject, self)) {
+      if (directory.is_on(item.subject, self) && !is_expelled(item.detail)) {
         calls.emplace_back([=, this] { host.rank_evicted(item.subject); });
       }
       return;
@@ -168,8 +174,13 @@ void Membership::receive(MachineId from, Bytes payload, Time now) {
     if (is_running()) parts_->gossip.receive_bundle(from, bundle, now);
     return parts_->settle(now);
   }
-  const auto datagram = decode(payload, parts_->directory);
+  auto datagram = decode(payload, parts_->directory);
   if (!datagram || from == parts_->self) return;
+  if (is_running()) {
+    parts_->gossip.doubts().screen(from, *datagram, now);
+    std::optional<VerdictNotice>& notice = datagram->notice;
+    if (notice && notice->aborted && parts_->is_expelled(notice->origin)) notice.reset();
+  }
   const bool is_heeded =
       state(from) != MachineState::kExpelled && !parts_->gossip.roster().cut_off()[from];
   if (parts_->termination.is_running()) {
@@ -355,7 +366,7 @@ void Membership::announce_left(Rank rank, Time now) {
 
 void Membership::announce_eviction(Rank rank, Time now) {
   if (parts_->termination.is_running()) {
-    parts_->gossip.learn({NewsItem::Kind::kEvicted, rank}, now);
+    parts_->gossip.learn({NewsItem::Kind::kEvicted, rank, parts_->self}, now);
     parts_->gossip.send_all_news();
   }
   parts_->settle(now);
