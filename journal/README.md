@@ -399,6 +399,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [many_give_up](bugs/many_give_up.md) | The wait for ranks that gave up grew with their number |
 | [no_mem_repeat](bugs/no_mem_repeat.md) | A call that was repeated after `MPI_ERR_NO_MEM` lost or doubled a message |
 | [revoke_without_heap](bugs/revoke_without_heap.md) | Revoking with no memory left hung the rank |
+| [no_mem_small_messages](bugs/no_mem_small_messages.md) | Many small messages ended a rank that had no memory |
 
 ### Collectives and communicators
 
@@ -497,6 +498,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [fortran-check-misses](bugs/fortran-check-misses.md) | The check at build time missed copied buffers in common forms |
 | [fortran-wide-only](bugs/fortran-wide-only.md) | Wide integers were unchecked behind `use mpi, only:` |
 | [padded_file_name](bugs/padded_file_name.md) | Fortran's `MPI_File_open` kept the blanks before a name |
+| [check_conversion](bugs/check_conversion.md) | A conversion silenced the Fortran check |
+| [final_waits](bugs/final_waits.md) | A Fortran function that waits in a finalizer was refused |
 
 ### Python
 
@@ -515,6 +518,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [python_numpy_rank](bugs/python_numpy_rank.md) | The `tidelock` module refused NumPy's integers as ranks |
 | [python_open_edge](bugs/python_open_edge.md) | In Python, a neighbourhood collective wrote old bytes over received ones |
 | [python_pool_death](bugs/python_pool_death.md) | A death in a pool of `mpi4py.futures` hung the job |
+| [python_polls_past_exit](bugs/python_polls_past_exit.md) | A worker's `sys.exit(2)` broke a master that polled |
+| [python_reduce_raises](bugs/python_reduce_raises.md) | A reduction of Python objects hangs if its operation raises |
 
 ### Starting a job
 
@@ -550,6 +555,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [srun_one_task](bugs/srun_one_task.md) | A step of one task ignored its options |
 | [taken_port](bugs/taken_port.md) | Under srun, one node's failure held the others |
 | [user_folders](bugs/user_folders.md) | Ranks on other hosts lacked the user's XDG folders |
+| [guest_part](bugs/guest_part.md) | A nonblocking collective file call ignored another rank's lock |
 
 ### Ending a job
 

@@ -38,7 +38,7 @@ Nobody ran the fixes of the example, of the recipes or for Slurm, except through
 
 | Test | Verdict | Since |
 |---|---|---|
-| `python/sheltered.py` | Weaker: it checked no plain get's result | To be restored |
+| `python/sheltered.py` | Weaker: it checked no plain get's result | It checks one again |
 | `members/test_attempts.py`, its prepare text | Weaker | The old text has a test of its own |
 | `unit/ensemble_folder_test.cpp` | Weaker: its story syncs by itself | `ensemble/synced_before_done` checks the product |
 | `unit/stuck_clock_test.cpp` | One test had no successor, and two allow 20 s for 16 and 65 s for 63 | The first is back. The times stay, as [a cost](../bugs/full_link.md) |
