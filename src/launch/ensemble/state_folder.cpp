@@ -45,6 +45,13 @@ std::uint32_t number_after(std::string_view prefix, std::string_view text) {
   return std::to_string(number) == text ? number : 0;
 }
 
+bool shows_attempts(const Strings& names) {
+  return std::ranges::any_of(names, [](const std::string& name) {
+    return name == "done" || number_after("", name) != 0 || number_after(kPrepared, name) != 0 ||
+           number_after(kFinished, name) != 0;
+  });
+}
+
 // These two give zero for any other file.
 std::uint32_t run_of_log(std::string_view name) {
   return number_after(kLog, name.substr(0, name.find('-', kLog.size())));
@@ -202,7 +209,7 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
     ensemble::Attempt& attempt = member.attempts.back();
     if (attempt.run != last || !history.marks_finished) continue;
     const Strings names = files_.list(member.name);
-    const bool has_finished = names.empty()
+    const bool has_finished = !shows_attempts(names)
                                   ? present.contains(outer_mark(member.name))
                                   : std::ranges::count(names, "done") > 0 ||
                                         files_.read(finished_mark(member.name, attempt.number));
@@ -324,14 +331,26 @@ void StateFolder::record(const std::vector<MemberAttempt>& attempts) {
   std::string lines;
   for (const auto& [member, attempt] : attempts) lines += encode_attempt(member, attempt);
   std::vector<MemberAttempt> done;
+  std::set<std::string, std::greater<>> marked;  // folders, of which the outermost comes last
+  const auto mark = [&](const std::string& folder, const std::string& name) {
+    // An empty file might be tidied away.
+    publish(name, [&](const std::string& draft) { files_.append(draft, "done\n"); });
+    marked.insert(folder);
+  };
   for (const auto& [member, attempt] : attempts) {
-    if (!lacks_link(member, attempt)) continue;
-    for (const std::string& mark : {finished_mark(member, attempt.number), outer_mark(member)})
-      publish(mark, [&](const std::string& draft) { files_.append(draft, ""); });
-    done.push_back({member, attempt});
+    if (attempt.ending != Ending::kDone) continue;
+    if (lacks_link(member, attempt)) {
+      mark(member, finished_mark(member, attempt.number));
+      done.push_back({member, attempt});
+    } else {
+      const Strings names = files_.list(member);
+      if (std::ranges::count(names, "done") > 0) continue;
+      // Its check has moved the attempt away, or the whole member.
+      if (shows_attempts(names)) mark(member, finished_mark(member, attempt.number));
+    }
+    mark("", outer_mark(member));
   }
-  for (const auto& [member, attempt] : done) files_.sync(member);
-  if (!done.empty()) files_.sync("");
+  for (const std::string& folder : marked) files_.sync(folder);
   log(lines);
   make_links(done);
 }

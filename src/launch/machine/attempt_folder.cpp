@@ -30,13 +30,18 @@ std::string AttemptFolder::own_path() {
 }
 
 void AttemptFolder::unlink_from_earlier(const std::string& name) {
-  const fs::path own = setup_.folder;
+  const fs::path own = own_path();
   std::error_code error;
-  for (fs::directory_iterator each(own.parent_path(), error), end; each != end;
-       each.increment(error)) {
-    if (each->path() != own && fs::equivalent(each->path() / name, own / name, error))
-      opened().folder.remove(name);
+  if (!fs::is_regular_file(own / name, error)) return;
+  if (fs::is_symlink(own / name, error)) {
+    // Linking in an attempt's files keeps their names, and every attempt has a stderr.
+    const fs::path target = own / fs::read_symlink(own / name, error);
+    if (target.filename() != name) return;
+    if (fs::is_empty(target, error) && !fs::exists(target.parent_path() / "stderr", error)) return;
+  } else if (fs::hard_link_count(own / name, error) == 1) {
+    return;
   }
+  opened().folder.remove(name);
 }
 
 void AttemptFolder::sync(bool may_be_gone) {

@@ -21,7 +21,7 @@ class AttemptFolder {
   }
   // It is opened anew at its next use. No other thread may be using it.
   void close();
-  // Removes the name if it leads to the file of that name in another of the member's attempts.
+  // Removes the name if it is a link to what may be the output of any ensemble's earlier attempt.
   void unlink_from_earlier(const std::string& name);
   // A path that leads there in this process, and in a child until its exec.
   std::string own_path();

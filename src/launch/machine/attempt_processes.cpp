@@ -46,11 +46,14 @@ bool set_apart(ProcessMark mark, const char* lifeline) {
   if (founder == 0) _exit(setpgid(0, 0));  // NOLINT(*Vfork)
   if (founder < 0 || setpgid(0, founder) != 0) return false;
   waitpid(founder, nullptr, 0);
-  Fd own_end(
-      open(lifeline, O_RDONLY | O_NONBLOCK));  // NOLINT(*-cloexec-open): the program inherits it
-  if (!own_end) return false;
-  kill_own_group_on_hangup(own_end);
-  own_end.release();
+  // A program such as timeout goes on to found a group of its own.
+  for (const pid_t group : {founder, getpid()}) {
+    // NOLINTNEXTLINE(*-cloexec-open): the program inherits it
+    Fd own_end(open(lifeline, O_RDONLY | O_NONBLOCK));
+    if (!own_end) return false;
+    kill_own_group_on_hangup(own_end);
+    if (fcntl(own_end.release(), F_SETOWN, -group) != 0) return false;
+  }
   const rlimit limit{mark, mark};
   return setrlimit(RLIMIT_LOCKS, &limit) == 0;
 }

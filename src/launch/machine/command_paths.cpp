@@ -42,6 +42,11 @@ bool is_anywhere_in(const fs::path& own, const fs::path& path) {
   return false;
 }
 
+bool leaves_folder(const std::string& target, const fs::path& origin, const fs::path& own) {
+  std::error_code absent;
+  return target.find_first_of("/$~") == 0 || fs::equivalent(own / target, origin, absent);
+}
+
 }  // namespace
 
 std::string with_first_word_found(const std::string& text, const fs::path& origin,
@@ -57,6 +62,7 @@ std::optional<std::string> missed_program(const std::string& text, const fs::pat
                                           const fs::path& own) {
   const std::set<std::string> kPrefixes{"!",     "{",     "if", "then", "elif", "else",
                                         "while", "until", "do", "exec", "time"};
+  std::set<fs::path> brought;  // the command may have removed these again
   bool is_first = text.find_first_of("(`") != first_word_in(text);
   for (const std::string& piece : split(text.substr(0, text.find("<<")), "\n;&|(`")) {
     std::string_view rest = piece;
@@ -64,10 +70,15 @@ std::optional<std::string> missed_program(const std::string& text, const fs::pat
     if (word.empty()) continue;
     for (; kPrefixes.contains(word) || word.find('=') < word.find('/'); is_first = false)
       word = take_word(rest);
-    if (word == "cd" && take_word(rest).find_first_of("/$~") == 0) break;  // it has left the folder
+    if (word == "cd" && leaves_folder(take_word(rest), origin, own)) break;
     if (!std::exchange(is_first, false) && is_in_origin(word, origin) &&
-        access((origin / word).c_str(), X_OK) == 0 && !is_anywhere_in(own, word))
+        access((origin / word).c_str(), X_OK) == 0 && !is_anywhere_in(own, word) &&
+        !brought.contains(fs::path(word).filename()))
       return word;
+    if (word != "cp" && word != "ln") continue;
+    for (const fs::path source : split(std::string(rest), " \t'\"")) {
+      if (source.is_absolute()) brought.insert(source.filename());
+    }
   }
   return std::nullopt;
 }
