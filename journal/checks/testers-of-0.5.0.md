@@ -34,6 +34,21 @@ The record did not cover messages, collectives, spares, spawning, health, files,
 Nearly every regression was a plain use that no test had, such as `setsid`, a socket for input, or compiled code inside Python. The fixed cases had all passed.
 Nobody ran the fixes of the example, of the recipes or for Slurm, except through their cases.
 
+## After the second fixes, at `773dbee9`
+
+| Fixes | Regressions |
+|---|--:|
+| Ensembles, the launcher and Python | 12, three of them only against the first fixes |
+| Checkpoints, links and membership | 2 |
+
+The recorded loads held: 18 runs of epochs, and 9 jobs with about 21,000 checkpoint calls. Ranks did get different results from a save during a split, but each odd one was on an expelled host.
+Folders that `b96f799d` had written opened whole, whether finished or killed. Nobody tried the fixes for Slurm, `--join`, Ctrl-Z, hanging folders or nonblocking reads, nor any fix after `773dbee9`.
+
+These leads are untraced, and also show at `b96f799d`:
+
+- If the only survivor that has heard an agreement's result makes no further MPI call, the others keep waiting.
+- `--check '! timeout 60 ./blew_up.sh'` passes, since the script is not found.
+
 ## Changed tests
 
 | Test | Verdict | Since |
@@ -43,4 +58,7 @@ Nobody ran the fixes of the example, of the recipes or for Slurm, except through
 | `unit/ensemble_folder_test.cpp` | Weaker: its story syncs by itself | `ensemble/synced_before_done` checks the product |
 | `unit/stuck_clock_test.cpp` | One test had no successor, and two allow 20 s for 16 and 65 s for 63 | The first is back. The times stay, as [a cost](../bugs/full_link.md) |
 | The `worlds` seed 2886129084 | Dropped | It is a passing test |
+| `simulator/attempt_checker.cpp` | Weaker: any earlier silence excuses a loss that is blamed on the machine | **Not yet restored** |
+| `simulator/model_recorder.cpp` | Weaker: it trusts the product's `excused`, and lets a suspect member be passed over | **Not yet restored** |
+| `python/polls.py` | Not reviewed. Its loop of probes became a blocking one, since that part of a fix was undone | |
 | All others | As strict | |

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -40,7 +41,10 @@ Fd RankStreams::open_input() {
     return std::move(pipe.read);
   }
   Fd inherited(checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
-  if (!S_ISFIFO(about.st_mode) && !S_ISSOCK(about.st_mode)) return inherited;
+  int type = 0;  // a socket's records cannot be read in pieces
+  socklen_t length = sizeof type;
+  getsockopt(STDIN_FILENO, SOL_SOCKET, SO_TYPE, &type, &length);
+  if (!S_ISFIFO(about.st_mode) && type != SOCK_STREAM) return inherited;
   tap_.emplace(std::move(inherited), S_ISSOCK(about.st_mode), std::move(pipe.write), poller_,
                sink_.input_closed);
   return std::move(pipe.read);

@@ -64,7 +64,9 @@ std::uintptr_t distance(const void* from, const void* to) {
 // Keeps searches short in a script that has turned the collector off. It frees nothing.
 // One that is on would then never run, since this resets its count.
 void make_all_old() {
-  const Object is_on = result_of(PyObject_CallMethod(collector, "isenabled", nullptr));
+  void* builtins = PyDict_GetItemString(PyImport_GetModuleDict(), "builtins");
+  const Object is_on = result_of(PyObject_CallMethod(
+      builtins, "eval", "s{sO}", "gc.isenabled() and gc.get_threshold()[0] > 0", "gc", collector));
   if (!is_on || PyLong_AsSize_t(is_on.get()) != 0) return;
   for (const char* step : {"freeze", "unfreeze"})
     result_of(PyObject_CallMethod(collector, step, nullptr));
