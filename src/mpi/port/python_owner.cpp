@@ -76,13 +76,13 @@ void make_all_old() {
 template <class Test>
 Owner newest_that(Test passes) {
   for (int generation = 0; generation < kGenerations; ++generation) {
-    const Object objects =
-        result_of(PyObject_CallMethod(collector, "get_objects", "i", generation));
+    Object objects = result_of(PyObject_CallMethod(collector, "get_objects", "i", generation));
     for (ssize_t left = objects ? PyList_Size(objects.get()) : 0; left > 0; --left) {
       void* object = PyList_GetItem(objects.get(), left - 1);
       if (!passes(object)) continue;
-      if (generation == 0 && left > kMostYoung) make_all_old();
       Py_IncRef(object);
+      objects.reset();  // or a collection would find them all in use
+      if (generation == 0 && left > kMostYoung) make_all_old();
       return Owner(new Reference{object});
     }
   }
