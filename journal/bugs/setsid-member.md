@@ -11,3 +11,5 @@ Found by a tester (a model).
 **Cost.** One more `vfork` for each rank.
 
 **Tests.** `ensemble/setsid_member`.
+
+**A wrong first form** founded the group by a `vfork` inside the rank's own `vfork`. AddressSanitizer keeps one return address for each thread, so every sanitized engine crashed. It is now a `clone` with its own stack.

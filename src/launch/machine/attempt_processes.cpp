@@ -1,7 +1,9 @@
 #include "launch/machine/attempt_processes.hpp"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/wait.h>
+#include <array>
 
 #include <algorithm>
 #include <csignal>
@@ -32,6 +34,8 @@ std::vector<pid_t> own_children() {
   return children;
 }
 
+[[gnu::no_sanitize_address]] int found_group(void* /*unused*/) { return setpgid(0, 0); }
+
 }  // namespace
 
 // From half the limit down, so that the marks of an ensemble within a member differ from these.
@@ -42,8 +46,9 @@ ProcessMark mark_for(WorldId world, std::uint64_t place, std::uint64_t places) {
 
 // A leader could not call setsid(), so a short-lived child founds the group.
 bool set_apart(ProcessMark mark, const char* lifeline) {
-  const pid_t founder = vfork();           // NOLINT(*vfork,*-unsafe-functions)
-  if (founder == 0) _exit(setpgid(0, 0));  // NOLINT(*Vfork)
+  // The caller is a child of vfork, which cannot be nested.
+  alignas(16) std::array<char, 64 * 1024> stack;
+  const pid_t founder = clone(found_group, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr);
   if (founder < 0 || setpgid(0, founder) != 0) return false;
   waitpid(founder, nullptr, 0);
   Fd own_end(
