@@ -64,5 +64,26 @@ TEST(CheckpointCensus, NeverBringsBackACheckpointThatWasReplaced) {
   EXPECT_GT(replaced, 300);
 }
 
+// Otherwise they would vouch for the old save, if the new list were lost too.
+TEST(CheckpointCensus, ASaveAfterALostListWaitsForTheOldHolders) {
+  int tried = 0;
+  for (int seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 1, {900});
+    const std::set<MachineId> lost = listers_of(story);
+    if (lost.contains(0) || lost.contains(6)) continue;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    for (const MachineId holder : {0, 6}) story.silence(holder, true);
+    for (const MachineId machine : lost) story.crash(machine);
+    const ModelCall& save = story.save(2, 1);
+    ASSERT_EQ(story.finish(save), Outcome::kNone);
+    for (const MachineId holder : {0, 6}) story.silence(holder, false);
+    ASSERT_EQ(story.finish(save), Outcome::kDone);
+    ASSERT_EQ(story.settled_step(), 2);
+    ++tried;
+  }
+  EXPECT_GT(tried, 20);
+}
+
 }  // namespace
 }  // namespace tidelock::protocol::checkpoint

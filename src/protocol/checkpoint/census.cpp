@@ -80,12 +80,10 @@ void Registrar::receive(StoreId from, const Holding& holding) {
   }
 }
 
-// A call may come ahead of every Holding. A save needs nothing of the last one.
+// A call may come ahead of every Holding. Even a save must find the last one, to put it in doubt.
 bool Registrar::needs_census() const {
   if (has_list() || has_had_census_) return false;
-  const auto needs_list = [](const auto& each) { return each.second.task != Task::kSave; };
-  return !found_.empty() ||
-         (std::ranges::any_of(calls_, needs_list) && post_.layout.may_have_lost_list(name_));
+  return !found_.empty() || (!calls_.empty() && post_.layout.may_have_lost_list(name_));
 }
 
 void Registrar::start_census() {
