@@ -130,9 +130,7 @@ class Loop final : public Engine, Machine::Host {
   protocol::checkpoint::Block allocate(std::size_t bytes) override {
     return allocate_for_copies(bytes);
   }
-  bool has_room_for(std::size_t bytes) override {
-    return engine::has_room_for(static_cast<std::int64_t>(bytes));
-  }
+  bool has_room_for(std::size_t bytes) override { return has_room_for_copies(bytes); }
   protocol::checkpoint::Disk* disk() override { return disk_; }
   protocol::AttemptHost* attempts() override { return attempts_; }
   void rank_attached(Rank rank, std::int64_t pid) override;

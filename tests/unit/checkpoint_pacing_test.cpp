@@ -23,7 +23,8 @@ struct CheckpointBlocks : testing::Test {
   std::size_t limit = 1 << 30;
   int allocations = 0;
   std::shared_ptr<BlockPool> pool =
-      std::make_shared<BlockPool>([this](std::size_t bytes) { return allocate(bytes); });
+      std::make_shared<BlockPool>([this](std::size_t bytes) { return allocate(bytes); },
+                                  [](std::size_t /*bytes*/) { return true; });
 };
 
 TEST_F(CheckpointBlocks, ServeOneBackgroundSaveAfterAnother) {

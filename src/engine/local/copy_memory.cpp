@@ -32,7 +32,7 @@ bool may_take(std::size_t bytes) {
   constexpr std::int64_t kBetweenLooks = 4 * kHugePage;
   static std::atomic<std::int64_t> unseen = 0;
   if ((unseen += static_cast<std::int64_t>(bytes)) < kBetweenLooks) return true;
-  const bool room = has_room_for(kLeftToOthers) && has_addresses_to_spare(kLeftToOthers);
+  const bool room = has_room_for_copies(0);
   if (room) unseen = 0;
   return room;
 }
@@ -49,6 +49,11 @@ bool has_room_for(std::int64_t bytes) {
   };
   const auto available = number_in("/proc/meminfo", "MemAvailable:");
   return (!available || bytes <= *available * 1024) && std::ranges::all_of(groups, fits);
+}
+
+bool has_room_for_copies(std::size_t bytes) {
+  const std::size_t needed = bytes + kLeftToOthers;
+  return has_room_for(static_cast<std::int64_t>(needed)) && has_addresses_to_spare(needed);
 }
 
 protocol::checkpoint::Block allocate_for_copies(std::size_t bytes) {

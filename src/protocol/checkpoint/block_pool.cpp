@@ -71,9 +71,11 @@ std::size_t BlockPool::spare_bytes() {
 }
 
 bool BlockPool::may_have_room(std::size_t bytes) {
-  const std::lock_guard lock(mutex_);
-  return !short_at_ || now_ - *short_at_ >= timing::kBlocksKeptInBackground ||
-         used_bytes_ + bytes <= used_when_short_;
+  std::unique_lock lock(mutex_);
+  const bool was_short = short_at_ && now_ - *short_at_ < timing::kBlocksKeptInBackground &&
+                         used_bytes_ + bytes > used_when_short_;
+  lock.unlock();
+  return !was_short || has_room_(bytes);
 }
 
 void BlockPool::note_background_save() {

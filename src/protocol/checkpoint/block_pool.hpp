@@ -14,8 +14,10 @@ namespace tidelock::protocol::checkpoint {
 class BlockPool : public std::enable_shared_from_this<BlockPool> {
  public:
   using Allocate = std::function<Block(std::size_t bytes)>;
+  using HasRoom = std::function<bool(std::size_t bytes)>;
 
-  explicit BlockPool(Allocate allocate) : allocate_(std::move(allocate)) {}
+  BlockPool(Allocate allocate, HasRoom has_room)
+      : allocate_(std::move(allocate)), has_room_(std::move(has_room)) {}
 
   // Null if memory is short.
   Block take(std::size_t bytes) { return take(bytes, allocate_); }
@@ -24,7 +26,7 @@ class BlockPool : public std::enable_shared_from_this<BlockPool> {
   // Returns its size, or 0 if there is none.
   std::size_t free_spare();
   std::size_t spare_bytes();
-  // False if memory has lately run short, at less than is now in use plus `bytes`.
+  // False if memory has lately run short, and neither it nor anybody else has freed `bytes` since.
   bool may_have_room(std::size_t bytes);
   void note_background_save();
   // Frees some of those that have waited in vain.
@@ -39,6 +41,7 @@ class BlockPool : public std::enable_shared_from_this<BlockPool> {
   std::size_t free_oldest(Time by);
 
   const Allocate allocate_;
+  const HasRoom has_room_;
   std::mutex mutex_;
   std::map<std::size_t, std::deque<Spare>> spares_;  // by size, and then by age
   std::size_t spare_bytes_ = 0;

@@ -85,7 +85,8 @@ CheckpointStores::CheckpointStores(DataPath& data, Host& host, Control& control)
       router_(data.router()),
       host_(host),
       control_(control),
-      pool_(std::make_shared<checkpoint::BlockPool>(std::bind_front(&Host::allocate, &host))),
+      pool_(std::make_shared<checkpoint::BlockPool>(std::bind_front(&Host::allocate, &host),
+                                                    std::bind_front(&Host::has_room_for, &host))),
       send_queue_(std::make_unique<checkpoint::SendQueue>()),
       machines_(context_.directory.machines()),
       by_slot_(checkpoint::stores_on(context_.directory.machine(context_.self))) {
