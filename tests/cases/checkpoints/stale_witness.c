@@ -39,7 +39,8 @@ int main(int argc, char** argv) {
     MPI_Win_set_errhandler(wins[i], MPI_ERRORS_RETURN);
     sprintf(name, "name.%d", i);
     states[i] = 1;
-    if (rank == 0 && (MPIX_Win_checkpoint(wins[i], name, 1) || MPIX_Win_restore(wins[i], name, &step)))
+    if (rank == 0 &&
+        (MPIX_Win_checkpoint(wins[i], name, 1) || MPIX_Win_restore(wins[i], name, &step)))
       MPI_Abort(MPI_COMM_WORLD, 2);
   }
   MPI_Barrier(MPI_COMM_WORLD);
