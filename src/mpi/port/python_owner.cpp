@@ -64,7 +64,9 @@ std::uintptr_t distance(const void* from, const void* to) {
 // Keeps searches short in a script that has turned the collector off. It frees nothing.
 // One that is on would then never run, since this resets its count.
 void make_all_old() {
-  const Object is_on = result_of(PyObject_CallMethod(collector, "isenabled", nullptr));
+  void* builtins = PyDict_GetItemString(PyImport_GetModuleDict(), "builtins");
+  const Object is_on = result_of(PyObject_CallMethod(
+      builtins, "eval", "s{sO}", "gc.isenabled() and gc.get_threshold()[0] > 0", "gc", collector));
   if (!is_on || PyLong_AsSize_t(is_on.get()) != 0) return;
   for (const char* step : {"freeze", "unfreeze"})
     result_of(PyObject_CallMethod(collector, step, nullptr));
@@ -74,13 +76,13 @@ void make_all_old() {
 template <class Test>
 Owner newest_that(Test passes) {
   for (int generation = 0; generation < kGenerations; ++generation) {
-    const Object objects =
-        result_of(PyObject_CallMethod(collector, "get_objects", "i", generation));
+    Object objects = result_of(PyObject_CallMethod(collector, "get_objects", "i", generation));
     for (ssize_t left = objects ? PyList_Size(objects.get()) : 0; left > 0; --left) {
       void* object = PyList_GetItem(objects.get(), left - 1);
       if (!passes(object)) continue;
-      if (generation == 0 && left > kMostYoung) make_all_old();
       Py_IncRef(object);
+      objects.reset();  // or a collection would find them all in use
+      if (generation == 0 && left > kMostYoung) make_all_old();
       return Owner(new Reference{object});
     }
   }
