@@ -133,6 +133,23 @@ def test_a_scripts_children_pause_and_die_with_their_machine(ensemble: Ensemble)
     run.kill()
 
 
+@pytest.mark.unsanitized
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_scripts_children_die_with_an_engine_whose_agent_is_stopped(ensemble: Ensemble) -> None:
+    run = ensemble.start(ONE, command=shell("echo $$ > rank; sleep 600 & echo $! > pid; wait"))
+    child = await_pid(ensemble)
+    agent = engine_of(engine := engine_of(await_pid(ensemble, "0/1/rank")))
+    send_signal([run.pid, agent], signal.SIGSTOP)  # so only the kernel can clear up
+    try:
+        eventually(lambda: state(agent) == "T")
+        os.kill(engine, signal.SIGKILL)
+        eventually(lambda: state(child) == "Z", timeout=3)
+    finally:
+        os.kill(agent, signal.SIGKILL)
+        eventually(lambda: state(child) == "Z")
+        run.kill()
+
+
 @pytest.mark.parametrize("copied, attempt", [("never", 2), ("running", 2), ("finished", 1)])
 def test_a_record_without_its_link_counts_only_for_a_finished_folder(
     ensemble: Ensemble, copied: str, attempt: int

@@ -303,7 +303,8 @@ TEST(EnsembleFolder, ARunWhoseFolderWasDeletedMarksNothingInTheNewOne) {
   old.begin_run(kModel, {.number = 1, .start = 7}, {"a"}, false);
   files.remove(kRunFiles);
   EXPECT_EQ(begin(files, {"a"}).runs.back().number, 1);
-  old.record({{"a", {.number = 1, .ending = Ending::kDone}}});
+  const auto record = [&] { old.record({{"a", {.number = 1, .ending = Ending::kDone}}}); };
+  EXPECT_EQ(error_of(record), FileError::kTakenOver);
   EXPECT_EQ(error_of([&] { old.make_attempt("a", 1); }), FileError::kTakenOver);
   EXPECT_EQ(read_history(files).value().tally().waiting, 1);
 }
