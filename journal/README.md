@@ -556,6 +556,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [taken_port](bugs/taken_port.md) | Under srun, one node's failure held the others |
 | [user_folders](bugs/user_folders.md) | Ranks on other hosts lacked the user's XDG folders |
 | [guest_part](bugs/guest_part.md) | A nonblocking collective file call ignored another rank's lock |
+| [passing_shortage](bugs/passing_shortage.md) | Both copies stayed in one rack after a brief shortage of memory |
+| [stale_witness](bugs/stale_witness.md) | A restore gave a save that had been replaced |
 
 ### Ending a job
 
@@ -614,6 +616,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [foreign_spool](bugs/foreign_spool.md) | Output could go to another user's file, and the tool took a readable key |
 | [hangup_cuts_input](bugs/hangup_cuts_input.md) | A hangup cut the input, and the job succeeded |
 | [reserve_in_small_folder](bugs/reserve_in_small_folder.md) | The reserve for output filled a small folder |
+| [packet_input](bugs/packet_input.md) | Input from a socket of records was cut |
 
 ### What ranks leave running
 
@@ -680,6 +683,14 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [stdout-emptied-through-link](bugs/stdout-emptied-through-link.md) | An attempt emptied the last one's `stdout` |
 | [tidy-monitor-fails-member](bugs/tidy-monitor-fails-member.md) | A monitor that tidied up after `kill` failed its member |
 | [unrunnable-program-fails-members](bugs/unrunnable-program-fails-members.md) | A missing interpreter failed every member |
+| [archived-members-ran-again](bugs/archived-members-ran-again.md) | Archived members ran again |
+| [children-outlive-an-engine](bugs/children-outlive-an-engine.md) | A script's children outlive an engine whose agent is stopped |
+| [early-sigterm-to-a-leftover](bugs/early-sigterm-to-a-leftover.md) | An early SIGTERM to a leftover passes for the script's |
+| [full-scratch-stops-an-ensemble](bugs/full-scratch-stops-an-ensemble.md) | One member's full disk stops an ensemble |
+| [model-under-timeout-outlived-its-machine](bugs/model-under-timeout-outlived-its-machine.md) | A model under timeout outlived its machine |
+| [printing-after-replacing-the-folder](bugs/printing-after-replacing-the-folder.md) | A prepare command cannot print after it replaces its folder |
+| [right-commands-were-refused](bugs/right-commands-were-refused.md) | Right commands were said to miss a program |
+| [stdout-emptied-through-a-link](bugs/stdout-emptied-through-a-link.md) | Another ensemble's output was emptied through a link |
 
 ### The guide and the ensemble
 

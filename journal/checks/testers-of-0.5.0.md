@@ -49,6 +49,8 @@ These leads are untraced, and also show at `b96f799d`:
 - If the only survivor that has heard an agreement's result makes no further MPI call, the others keep waiting.
 - `--check '! timeout 60 ./blew_up.sh'` passes, since the script is not found.
 
+`test_the_news_of_a_death_waits_for_no_probe` failed once under the sanitizers at `78dbdc7b`, on a busy host. Four of 263 respawn calls took 0.59 to 0.60 s, which looks like a wait for a probe. It was not traced.
+
 ## Changed tests
 
 | Test | Verdict | Since |
@@ -61,4 +63,6 @@ These leads are untraced, and also show at `b96f799d`:
 | `simulator/attempt_checker.cpp` | Weaker: any earlier silence excuses a loss that is blamed on the machine | **Not yet restored** |
 | `simulator/model_recorder.cpp` | Weaker: it trusts the product's `excused`, and lets a suspect member be passed over | **Not yet restored** |
 | `python/polls.py` | Not reviewed. Its loop of probes became a blocking one, since that part of a fix was undone | |
+| `EnsembleFolder.ARunWhoseFolderWasDeletedMarksNothingInTheNewOne` | Not reviewed. It now expects the replaced run's record to fail | |
+| `checkpoints/stale_witness` | Not reviewed. Unlike the tester's form, it accepts saves that still wait for the frozen holders | |
 | All others | As strict | |
