@@ -49,7 +49,7 @@ These leads are untraced, and also show at `b96f799d`:
 - If the only survivor that has heard an agreement's result makes no further MPI call, the others keep waiting.
 - `--check '! timeout 60 ./blew_up.sh'` passes, since the script is not found.
 
-`test_the_news_of_a_death_waits_for_no_probe` failed once under the sanitizers at `78dbdc7b`, on a busy host. Four of 263 respawn calls took 0.59 to 0.60 s, which looks like a wait for a probe. It was not traced.
+The example, with 1,024 ranks on 64 stand-in machines, three spare ones and checkpoints, gave its fault-free answer through three crashes, in one run at `72423c36`. `make demo` from a fresh clone was stopped after 200 s on four busy cores, in its last run, and was not repeated.
 
 ## Changed tests
 
