@@ -377,7 +377,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [overtaken_packets](bugs/overtaken_packets.md) | Packets that overtook each other counted as lost |
 | [sick_beside_full](bugs/sick_beside_full.md) | A sick host hid behind its peer's full path |
 | [walled_newcomers](bugs/walled_newcomers.md) | Two hosts behind a firewall got a healthy host expelled |
-| [asker_waits_for_probe](bugs/asker_waits_for_probe.md) | Now and then a respawn waits half a second |
+| [asker_waits_for_probe](bugs/asker_waits_for_probe.md) | Two rare faults in a storm of respawns |
 
 ### Messages
 

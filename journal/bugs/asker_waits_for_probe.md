@@ -1,11 +1,13 @@
-# Now and then a respawn waits half a second
+# Two rare faults in a storm of respawns
 
-**Open.**
+**Both are open,** and nobody knows whether they are new.
 
-**Found by** `test_the_news_of_a_death_waits_for_no_probe`, which failed 2 of 15 runs at `78dbdc7b`, one of them under the sanitizers.
+**Found by** `test_the_news_of_a_death_waits_for_no_probe`, which failed 2 of 15 runs around `78dbdc7b`, each in its own way.
 
-**How it shows.** In the sanitized run, four of 263 calls took 0.59 to 0.60 s, and the next slowest 0.15 s. That is one probe's period more than the rest, so we blame the product and not the host.
+**A wait for a probe.** In a sanitized run on a busy host, four of 263 calls took 0.59 to 0.60 s, and the next slowest 0.15 s. That is one probe's period more than the rest, so we blame the product and not the host.
+By hand, none of about 1,750 calls was slow, at `b96f799d` or at `78dbdc7b`. The changes to links are the first place to look.
 
-**Cause.** Unknown, as is whether it is new. By hand, none of about 1,750 calls was slow, at `b96f799d` or at `78dbdc7b`. The changes to links and to a rank's end are the first places to look.
+**A wrong status.** In one of 14 plain runs, all 200 rounds were done and all six last ranks passed. The job still failed, with "rank 9 was killed by signal 9, and no rank survived to finalize".
+It may be the known fault of last survivors that each missed a loss. `b33677e6` and `65188066` also changed how ends are judged. Neither lead was traced.
 
-**Test.** That one, unchanged, but marked so that neither result fails. It guards nothing until the race is forced or fixed.
+**Test.** That one, unchanged, but marked so that neither result fails. It guards nothing until both races are forced or fixed.
