@@ -86,6 +86,7 @@ class Loop final : public Engine, Machine::Host {
   void note_leftovers(Rank rank) override { machine_.note_leftovers(rank); }
   void rank_ended(Rank rank, int wait_status) override;
   bool rank_finalized(Rank rank) const override { return machine_.rank_finalized(rank); }
+  bool rank_has_left(Rank rank) override { return machine_.rank_has_left(rank); }
   void close_slots() override { machine_.close_slots(); }
   void abort_job(const Verdict& verdict) override { machine_.abort_job(verdict); }
   void abort_world(WorldId id, const Verdict& verdict) override {
@@ -129,9 +130,7 @@ class Loop final : public Engine, Machine::Host {
   protocol::checkpoint::Block allocate(std::size_t bytes) override {
     return allocate_for_copies(bytes);
   }
-  bool has_room_for(std::size_t bytes) override {
-    return engine::has_room_for(static_cast<std::int64_t>(bytes));
-  }
+  bool has_room_for(std::size_t bytes) override { return has_room_for_copies(bytes); }
   protocol::checkpoint::Disk* disk() override { return disk_; }
   protocol::AttemptHost* attempts() override { return attempts_; }
   void rank_attached(Rank rank, std::int64_t pid) override;

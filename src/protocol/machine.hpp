@@ -13,6 +13,7 @@
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/health/monitor.hpp"
+#include "protocol/link/alibi.hpp"
 #include "protocol/link/path_load.hpp"
 #include "protocol/revocations.hpp"
 #include "protocol/standing.hpp"
@@ -101,7 +102,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void rank_continued(Rank rank);
   void note_leftovers(Rank rank) { world_of(rank).progress.leftovers = true; }
   void rank_ended(Rank rank, int wait_status);
-  bool rank_finalized(Rank rank) const;
+  bool rank_finalized(Rank rank) const { return has_reached(rank, &LocalRank::finalized); }
+  bool rank_has_left(Rank rank);
   void abort_job(const Verdict& verdict);
   void start_world(const WorldStart& start);
   void request_world(const WorldRequest& request);
@@ -126,6 +128,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   std::vector<MachineId> witnesses();
   // That many have passed in a row. Returns whether the run should go on.
   bool trial_passed(std::uint64_t trials);
+  // A witness has dialled this machine in return.
+  void called_back() { called_back_at_ = running(); }
 
   void tick();
   // Runs what was posted, and sends what is ready. Every other call must be followed by this one.
@@ -154,6 +158,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
     bool attached = false;
     bool noticed = false;
     bool finalized = false;
+    bool has_left = false;  // MPI_Finalize
     bool finalized_announced = false;
     bool ended = false;
     bool dismissed = false;       // with its attempt, so its end is no news
@@ -277,6 +282,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void announce_lost_lock(const LockEvent& event);
   void repeat_pauses(MachineId to);
   void announce_finalized();
+  bool has_reached(Rank rank, bool LocalRank::*milestone) const;
   void rank_news(const wire::RankNews& news) override;
   void follow_topic(Rank rank, const wire::Follow& follow);
   void tell_finalized();
@@ -352,6 +358,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   EngineClock clock_;
   LeaseClock lease_clock_;
   PathLoad path_load_;
+  Alibi alibi_;
+  Time called_back_at_ = kLongAgo;
   health::Monitor monitor_{[this] { return host_.read_clock(); },
                            std::bind_front(&Host::send_datagram, &host_)};
 

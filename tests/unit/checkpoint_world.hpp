@@ -59,6 +59,8 @@ class CheckpointWorld {
   int run(int most = 1'000'000);
   void pass_time(Time time);
 
+  // As the launcher does, before any call.
+  void make_owner_file(const std::string& file);
   void crash(MachineId machine);
   void silence(MachineId machine, bool silent);
   // It runs on, and reaches those that have not yet heard.
@@ -67,8 +69,8 @@ class CheckpointWorld {
   void tell_only(const std::set<MachineId>& hearers, MachineId machine, MachineState state);
   void kill(Rank rank);
   void set_readiness(MachineId machine, Readiness readiness);
-  // It is established at some step once the stores allow that.
-  MachineId join();
+  // It is established at some step once the stores allow that. It may be a lost machine's host.
+  MachineId join(std::optional<MachineId> as = {});
   // Returns whether it has left.
   bool leave_if_drained(MachineId machine);
   // Changes one field of a record that is under way between two stores.

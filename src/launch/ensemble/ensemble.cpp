@@ -1,5 +1,7 @@
 #include "launch/ensemble/ensemble.hpp"
 
+#include <csignal>
+#include <filesystem>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -17,6 +19,7 @@ constexpr Time kProgressEvery = 250ms;
 constexpr Time kTryEvery = 500ms;
 constexpr Time kLogRunEvery = 60s;
 constexpr Time kTimeForLastRecords = 2s;
+constexpr int kLooksPerPatience = 5;
 
 bool is_due(Time& at, Time now, Time interval) {
   if (now < at) return false;
@@ -74,6 +77,24 @@ void Ensemble::begin() {
   recorder_ = new Recorder(*folder_);
 }
 
+void Ensemble::ended(protocol::AttemptId id, const protocol::AttemptResult& result) {
+  scheduler_->ended(id, result);
+  const ensemble::Member& member = scheduler_->history().members[id.member];
+  const ensemble::Attempt& attempt = member.attempts.back();
+  if (attempt.ending == ensemble::Ending::kDone && !scheduler_->is_leading() &&
+      attempt.hosts.at(0) == machine_name(self_))
+    done_lately_.push_back({member.name, attempt});
+}
+
+// Results get as long to find room as an attempt's folder does.
+auto Ensemble::ending(const std::vector<protocol::MachineOffer>& offers) -> std::optional<Ending> {
+  const std::optional<Ending> found = scheduler_->ending(offers);
+  const bool may_pass =
+      !recorder_->trouble().empty() &&
+      clock_.running() - untroubled_at_ < from_seconds(plan_.limits.expel_after_s);
+  return may_pass ? std::nullopt : found;
+}
+
 AttemptSetup Ensemble::setup(protocol::AttemptId id) {
   const ensemble::Member& member = scheduler_->history().members[id.member];
   Strings settings{"TIDELOCK_MEMBER=" + member.name, formatted("TIDELOCK_ATTEMPT={}", id.number),
@@ -99,7 +120,10 @@ AttemptSetup Ensemble::setup(protocol::AttemptId id) {
       .make_folder = [=] { keep_trying(patience, [&] { folder->make_attempt(name, id.number); }); },
       .note_prepared = [=] { folder->mark_prepared(name, id.number); },
       .try_writing = [=] { folder->try_writing(); },
-      .sync_files = [=] { folder->sync_attempt(name, id.number); }};
+      .sync_files =
+          [files = files_](const std::string& path) {
+            files->sync_all(std::filesystem::relative(path, files->path_of("")));
+          }};
 }
 
 ensemble::Date Ensemble::date() const {
@@ -138,12 +162,33 @@ void Ensemble::log_run(std::optional<int> status) {
   recorder_->log(encode_run(run));
 }
 
+// A machine whose folder hangs can neither end its attempts nor lead. It goes as by a crash, once
+// it has said why, since its threads may never return.
+void Ensemble::watch_folder() {
+  if (is_leaving_) raise(SIGKILL);
+  clock_.advance();
+  const Time now = clock_.running();
+  const bool is_idle = recorder_->is_idle();
+  const Time interval = from_seconds(plan_.limits.expel_after_s) / kLooksPerPatience;
+  if (!is_idle && scheduler_->tally().running == 0) look_at_ = now + interval;  // as in tick()
+  if (is_idle && is_due(look_at_, now, interval))
+    recorder_->look_after(std::exchange(done_earlier_, std::exchange(done_lately_, {})));
+  is_leaving_ = watch_.hangs_only_here(now, !is_idle && recorder_->trouble().empty(),
+                                       files_->syncs_done(), scheduler_->tally().done);
+  if (is_leaving_)
+    add_event("ensemble_folder",
+              formatted("{} leaves the run, since {} hangs there and works elsewhere",
+                        machine_name(self_), files_->path_of("")));
+}
+
 auto Ensemble::tick(Time now) -> std::optional<Ending> {
   const std::string trouble = recorder_->trouble();
   if (recorder_->is_taken_over()) {
     if (std::exchange(has_given_up_, true)) return std::nullopt;
     return Ending{kUnfinishedStatus, recorder_->trouble()};
   }
+  watch_folder();
+  if (trouble.empty()) untroubled_at_ = clock_.running();
   if (!scheduler_->is_leading()) return std::nullopt;
   if (!std::exchange(has_trouble_, !trouble.empty()) && !trouble.empty())
     add_event("ensemble_folder", trouble + "; no member starts until results can be recorded");
@@ -168,12 +213,19 @@ void Ensemble::exchange_events(Json& records) {
 }
 
 void Ensemble::finish(Json& outcome, bool was_concluded) {
+  if (plan_.self && outcome.at("retired")) {  // the run goes on without this command
+    outcome["ensemble_status"] = 0;
+    return;
+  }
   const bool counts = outcome.at("majority") && !recorder_->is_taken_over();
   const int agreed = outcome.at("status");
-  // The leader's last word can come before the results that it rests on.
-  const bool is_behind =
-      was_concluded && agreed != kUnfinishedStatus && scheduler_->tally().left() > 0;
-  const bool holds = is_behind || agreed == scheduler_->tally().status();
+  // While a machine is silent, the leader's last word travels as an abort, but with no reason.
+  const bool is_leaders =
+      was_concluded || (outcome.value("reason", "").empty() && !outcome.at("retired"));
+  // It can come before the results that it rests on.
+  const bool is_behind = is_leaders && agreed <= 1 && scheduler_->tally().left() > 0;
+  const bool holds =
+      is_behind || agreed == protocol::kUnrunnableStatus || agreed == scheduler_->tally().status();
   const int status = counts && holds ? agreed : kUnfinishedStatus;
   outcome["ensemble_status"] = status;
   if (!counts) return;

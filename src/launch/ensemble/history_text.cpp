@@ -14,7 +14,7 @@ namespace {
 using ensemble::History;
 using protocol::disk::FileError;
 
-constexpr int kVersion = 1;
+constexpr int kVersion = 2;
 constexpr std::size_t kPrefix = 17;  // a checksum and a space
 
 std::string prefix_for(std::string_view text) {
@@ -96,7 +96,8 @@ class Reader {
          .start = record.at("start"),
          .end = record.at("end"),
          .ending = ensemble::ending_named(record.at("ending").get<std::string>()).value(),
-         .reason = record.at("reason")},
+         .reason = record.at("reason"),
+         .excused = record.value("excused", false)},
         budgets);
   }
 
@@ -115,7 +116,8 @@ std::string encode_attempt(const std::string& member, const ensemble::Attempt& a
                   {"start", attempt.start},
                   {"end", attempt.end},
                   {"ending", name_of(attempt.ending)},
-                  {"reason", attempt.reason}});
+                  {"reason", attempt.reason},
+                  {"excused", attempt.excused}});
 }
 
 std::string encode_run(const ensemble::Run& run) {
@@ -160,7 +162,7 @@ History decode_history(std::string_view text, const std::string& path) try {
   const Strings lines = split(text, "\r\n");
   const Json head = record_in(lines.at(0));
   if (head.at("version").get<int>() > kVersion) throw FileError(path, FileError::kLaterVersion);
-  History history{.model = {.ranks = head.at("ranks")}};
+  History history{.model = {.ranks = head.at("ranks")}, .marks_finished = head.at("version") != 1};
   for (const Json& word : head.at("command")) history.model.command.push_back(from_exact(word));
   Reader reader(history);
   for (const std::string& line : std::span(lines).subspan(1)) {

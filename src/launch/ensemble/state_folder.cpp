@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/format.hpp"
+#include "protocol/disk/checksum.hpp"
 #include "protocol/disk/names.hpp"
 
 namespace tidelock::launch {
@@ -17,11 +18,22 @@ using protocol::disk::Tenure;
 using protocol::disk::tenure_named;
 
 constexpr std::string_view kPrepared = ".prepared-";
+constexpr std::string_view kFinished = ".finished-";
 constexpr std::string_view kLog = "log-";
 
 std::string run_file(const std::string& name) { return formatted("{}/{}", kRunFiles, name); }
 
 std::string writer_folder(std::uint32_t run) { return run_file(name_of(Tenure{run, 0})); }
+
+std::string finished_mark(const std::string& member, std::uint32_t number) {
+  return formatted("{}/{}{}", member, kFinished, number);
+}
+
+// It stays behind when the member is moved away. A member's name may leave no room for a prefix.
+std::string outer_mark(const std::string& member) {
+  return formatted("{}{:016x}", kFinished,
+                   protocol::disk::checksum(std::as_bytes(std::span(member))));
+}
 
 // Zero unless the text is the prefix and a number, as this program would write it.
 std::uint32_t number_after(std::string_view prefix, std::string_view text) {
@@ -31,6 +43,13 @@ std::uint32_t number_after(std::string_view prefix, std::string_view text) {
   std::uint32_t number = 0;
   std::from_chars(text.data(), text.data() + text.size(), number);
   return std::to_string(number) == text ? number : 0;
+}
+
+bool shows_attempts(const Strings& names) {
+  return std::ranges::any_of(names, [](const std::string& name) {
+    return name == "done" || number_after("", name) != 0 || number_after(kPrepared, name) != 0 ||
+           number_after(kFinished, name) != 0;
+  });
 }
 
 // These two give zero for any other file.
@@ -183,14 +202,25 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
   const std::set<std::string> present(listing.begin(), listing.end());
   std::vector<MemberAttempt> done;
   for (ensemble::Member& member : history.members) {
-    if (!present.contains(member.name)) continue;
     if (member.state() != ensemble::MemberState::kDone) {
-      find_unrecorded(member, last);
-    } else if (member.attempts.back().run == last) {
-      done.push_back({member.name, member.attempts.back()});
+      if (present.contains(member.name)) find_unrecorded(member, last);
+      continue;
     }
+    ensemble::Attempt& attempt = member.attempts.back();
+    if (attempt.run != last || !history.marks_finished) continue;
+    const Strings names = files_.list(member.name);
+    const bool has_finished = !shows_attempts(names)
+                                  ? present.contains(outer_mark(member.name))
+                                  : std::ranges::count(names, "done") > 0 ||
+                                        files_.read(finished_mark(member.name, attempt.number));
+    if (!has_finished) {
+      attempt.ending = Ending::kStopped;
+      attempt.reason = "this folder is a copy from before its end";
+      find_unrecorded(member, last);
+    }
+    if (lacks_link(member.name, attempt)) done.push_back({member.name, attempt});
   }
-  make_links(std::move(done));
+  make_links(done);
   publish(run_file("history"), [&](const std::string& draft) {
     files_.append(draft, encode_history(history));
     files_.sync(draft);
@@ -198,6 +228,9 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
   files_.sync(kRunFiles);
   for (const std::string& name : files_.list(kRunFiles)) {
     if (run_of_log(name) != 0 && run_of_log(name) < run_) files_.remove(run_file(name));
+  }
+  for (const std::string& name : listing) {
+    if (name.starts_with(kFinished)) files_.remove(name);
   }
 }
 
@@ -241,11 +274,6 @@ std::uint32_t StateFolder::last_prepared(const std::string& member, std::uint32_
   return last;
 }
 
-// Its own name was synced with its mark.
-void StateFolder::sync_attempt(const std::string& member, std::uint32_t number) {
-  files_.sync_all(attempt_folder(member, number));
-}
-
 void StateFolder::try_writing() {
   const std::string name = formatted("{}/{}-{}", drafts_, self_, ++drafts_made_);
   publish(name, [&](const std::string& draft) { files_.append(draft, "room"); });
@@ -282,9 +310,14 @@ bool StateFolder::lacks_link(const std::string& member, const ensemble::Attempt&
   return false;
 }
 
-// Each step is taken for all before the next, so that one commit of a journal can serve them all.
-void StateFolder::make_links(std::vector<MemberAttempt> attempts) {
+std::vector<MemberAttempt> StateFolder::unlinked(std::vector<MemberAttempt> attempts) {
+  files_.sync("");
   std::erase_if(attempts, [&](const auto& each) { return !lacks_link(each.member, each.attempt); });
+  return attempts;
+}
+
+// Each step is taken for all before the next, so that one commit of a journal can serve them all.
+void StateFolder::make_links(const std::vector<MemberAttempt>& attempts) {
   for (const auto& [member, attempt] : attempts) {
     const std::string target = std::to_string(attempt.number);
     publish(member + "/done", [&](const std::string& draft) { files_.make_link(draft, target); });
@@ -292,12 +325,34 @@ void StateFolder::make_links(std::vector<MemberAttempt> attempts) {
   for (const auto& [member, attempt] : attempts) files_.sync(member);
 }
 
-// Whoever sees a link may move the member away with it, so the log must know by then.
+// Whoever sees a link may move the member away with it, so the log must know by then. A copy of the
+// folder may have a later log than members, which the mark gives away.
 void StateFolder::record(const std::vector<MemberAttempt>& attempts) {
   std::string lines;
   for (const auto& [member, attempt] : attempts) lines += encode_attempt(member, attempt);
+  std::vector<MemberAttempt> done;
+  std::set<std::string, std::greater<>> marked;  // folders, of which the outermost comes last
+  const auto mark = [&](const std::string& folder, const std::string& name) {
+    // An empty file might be tidied away.
+    publish(name, [&](const std::string& draft) { files_.append(draft, "done\n"); });
+    marked.insert(folder);
+  };
+  for (const auto& [member, attempt] : attempts) {
+    if (attempt.ending != Ending::kDone) continue;
+    if (lacks_link(member, attempt)) {
+      mark(member, finished_mark(member, attempt.number));
+      done.push_back({member, attempt});
+    } else {
+      const Strings names = files_.list(member);
+      if (std::ranges::count(names, "done") > 0) continue;
+      // Its check has moved the attempt away, or the whole member.
+      if (shows_attempts(names)) mark(member, finished_mark(member, attempt.number));
+    }
+    mark("", outer_mark(member));
+  }
+  for (const std::string& folder : marked) files_.sync(folder);
   log(lines);
-  make_links(attempts);
+  make_links(done);
 }
 
 void StateFolder::log(const std::string& lines) {

@@ -48,8 +48,6 @@ class StateFolder {
   void mark_prepared(const std::string& member, std::uint32_t number);
   // The last attempt before that one which was so marked, or 0.
   std::uint32_t last_prepared(const std::string& member, std::uint32_t before);
-  // Makes what this host wrote there survive a power cut. After a failure, nothing can.
-  void sync_attempt(const std::string& member, std::uint32_t number);
   // Fails if the run has lost the folder, or that has no room.
   void try_writing();
 
@@ -57,6 +55,8 @@ class StateFolder {
   void confirm();
   // What the logs and links do not yet say of this run's attempts.
   std::vector<MemberAttempt> lacking(const ensemble::History& known);
+  // Those that have yet to get their link. It syncs the folder even if there are none.
+  std::vector<MemberAttempt> unlinked(std::vector<MemberAttempt> attempts);
   // One that succeeded must have been synced. It is logged, and then gets the link.
   void record(const std::vector<MemberAttempt>& attempts);
   void log(const std::string& lines);
@@ -65,7 +65,7 @@ class StateFolder {
   void name_own_files(const ensemble::Run& run);
   void shut_out_earlier_runs();
   bool lacks_link(const std::string& member, const ensemble::Attempt& attempt);
-  void make_links(std::vector<MemberAttempt> attempts);
+  void make_links(const std::vector<MemberAttempt>& attempts);
   // Throws an error about `name`, or says that the run has lost the folder.
   [[noreturn]] void explain(const std::string& name, int error);
   void find_unrecorded(ensemble::Member& member, std::uint32_t last_run);

@@ -1,6 +1,9 @@
 #include "launch/machine/attempt_processes.hpp"
 
 #include <fcntl.h>
+#include <sched.h>
+#include <sys/wait.h>
+#include <array>
 
 #include <algorithm>
 #include <csignal>
@@ -8,7 +11,9 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/proc.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/process.hpp"
 #include "launch/system/process_state.hpp"
 #include "launch/system/text.hpp"
 
@@ -23,10 +28,13 @@ std::vector<pid_t> own_children() {
     const Fd list(open((thread.path() / "children").c_str(), O_RDONLY | O_CLOEXEC));
     if (!list && (errno == ENOENT || errno == ESRCH)) continue;  // the thread has ended
     const std::string text = read_to_end(checked(list.get(), "cannot list processes"));
-    for (const std::string& child : split(text, " ")) children.push_back(std::stoi(child));
+    for (const std::string& child : split(text, " ")) children.push_back(id_in("/proc/" + child));
   }
+  std::erase(children, 0);
   return children;
 }
+
+[[gnu::no_sanitize_address]] int found_group(void* /*unused*/) { return setpgid(0, 0); }
 
 }  // namespace
 
@@ -36,9 +44,23 @@ ProcessMark mark_for(WorldId world, std::uint64_t place, std::uint64_t places) {
   return top - number_of(world) % std::max<rlim_t>(top / places, 1) * places - place;
 }
 
-bool set_apart(ProcessMark mark) {
+// A leader could not call setsid(), so a short-lived child founds the group.
+bool set_apart(ProcessMark mark, const char* lifeline) {
+  // The caller is a child of vfork, which cannot be nested.
+  alignas(16) std::array<char, 64 * 1024> stack;
+  const pid_t founder = clone(found_group, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr);
+  if (founder < 0 || setpgid(0, founder) != 0) return false;
+  waitpid(founder, nullptr, 0);
+  // A program such as timeout goes on to found a group of its own.
+  for (const pid_t group : {founder, getpid()}) {
+    // NOLINTNEXTLINE(*-cloexec-open): the program inherits it
+    Fd own_end(open(lifeline, O_RDONLY | O_NONBLOCK));
+    if (!own_end) return false;
+    kill_own_group_on_hangup(own_end);
+    if (fcntl(own_end.release(), F_SETOWN, -group) != 0) return false;
+  }
   const rlimit limit{mark, mark};
-  return setpgid(0, 0) == 0 && setrlimit(RLIMIT_LOCKS, &limit) == 0;
+  return setrlimit(RLIMIT_LOCKS, &limit) == 0;
 }
 
 std::optional<ProcessMark> mark_of(pid_t pid) {

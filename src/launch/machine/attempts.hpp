@@ -44,9 +44,8 @@ class Attempts final : public protocol::AttemptHost {
     std::optional<Time> give_up_step_at;       // once it is killed, in case the file system hangs
     Time judge_at{};                           // a SIGTERM until then may explain its last end
     std::optional<protocol::Verdict> verdict;  // of its step, which waits for that
-    // Each rank and command leads a process group, which must not outlive the engine.
-    std::map<pid_t, std::array<Fd, 2>> tethers;
     AttemptStrays strays;
+    bool leaves_slow = false;
   };
 
   protocol::AttemptScheduler& scheduler() override { return *share_; }
@@ -61,8 +60,8 @@ class Attempts final : public protocol::AttemptHost {
   // `has_waited` says that the task fails only once the folder has had time to recover.
   void in_thread(WorldId world, std::function<void(const AttemptSpec&)> task,
                  std::function<void()> then, bool has_waited = false);
-  void blame_folder(WorldId world, const std::string& why, bool has_waited);
-  bool runs_check_of(WorldId world) const;
+  void blame_machine(WorldId world, protocol::AttemptCause cause, const std::string& why,
+                     bool has_waited);
   void process_ended(Attempt& attempt);
   void conclude_step(WorldId world, const protocol::Verdict& verdict);
   void end_step(WorldId world, const protocol::Verdict& verdict);
@@ -84,12 +83,13 @@ class Attempts final : public protocol::AttemptHost {
   const std::shared_ptr<Errands> errands_ = std::make_shared<Errands>();
   std::map<WorldId, Attempt> attempts_;
   std::optional<Signals> termination_;
+  int lifeline_ = -1;
   Fd reports_;
   std::optional<RankStarter> starter_;  // of commands, each under its attempt's first rank
   Time woke_at_{};
   Time next_watch_{};
-  std::optional<Time> folder_failed_at_;  // unless it has served a whole attempt since
-  bool had_sigterm_ = false;              // this process itself, and so perhaps all of the host's
+  std::optional<Time> blamed_at_;  // unless an attempt has since run its course here
+  bool had_sigterm_ = false;       // this process itself, and so perhaps all of the host's
   bool expects_close_ = false;
   bool is_closed_ = false;
 };

@@ -9,6 +9,10 @@
 
 namespace tidelock::mpi::port::python {
 
+// Where this thread's last call on a request or a window came from. Only mpi4py's calls may take
+// the interpreter's lock, since compiled code does not expect to wait for it.
+[[gnu::tls_model("initial-exec")]] inline thread_local const void* caller = nullptr;
+
 struct Reference;
 // Needs no lock. The interpreter lets go of the object soon afterwards.
 struct LetGo {

@@ -92,13 +92,17 @@ class LaterWorlds {
   void end(const WorldEnd& end);
   void review_wishes();
   void refuse(std::uint64_t token);
-  std::vector<Room> rooms() const;
+  std::vector<Room> rooms(const MachineSet& machines) const;
+  bool may_get_slots(const Request& request, Time now) const;
   void serve_requests(Time now);
   void note_abort(World& world, const Verdict& verdict, Time now);
   void follow(WorldId id, World& world, Time now);
   void report(WorldId id, World& world, Time now);
   void follow_own_ranks(WorldId id, World& world, Time now);
   void follow_attempt(World& world, Time now);
+  MachineId place_of_failure(WorldId id, const World& world) const;
+  AttemptResult result_of(WorldId id, const World& world) const;
+  bool takes_no_attempts(MachineId id) const;
   Verdict verdict_on(const World& world) const;
 
   Directory& directory_;

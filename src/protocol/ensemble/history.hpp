@@ -37,7 +37,8 @@ struct Attempt {
   Date start = 0;
   Date end = 0;
   Ending ending = Ending::kRunning;
-  std::string reason;  // for people
+  std::string reason;    // for people
+  bool excused = false;  // it uses no budget, since the member had yet to be tried elsewhere
 
   bool operator==(const Attempt&) const = default;
 };
@@ -63,6 +64,8 @@ struct Member {
 
   MemberState state() const;
   std::uint32_t last_number() const { return attempts.empty() ? 0 : attempts.back().number; }
+  // Whether one more such ending would make it fail.
+  bool is_at_limit(Ending ending, const Budgets& budgets) const;
   // Returns whether it was news. Accounts may come twice, and in any order.
   bool note(const Attempt& attempt, const Budgets& budgets);
 
@@ -107,6 +110,7 @@ struct History {
   std::vector<Run> runs;
   std::vector<Member> members;      // the listed ones first, in their order
   std::vector<std::string> events;  // about machines, as lines of `--events`
+  bool marks_finished = true;       // a folder of version 1 has no such marks
 
   Tally tally() const;
   // The last run is dead, so its attempts count as stopped.
