@@ -1,16 +1,24 @@
-# The wait for a cancelled send is not local
+# The wait for a cancelled send was not local
 
-**Found by** a tester (a model). It is open.
+**Found by** a tester (a model).
 
-**How it shows.** `MPI_Wait` after `MPI_Cancel` of a long send lasts until the receiver next calls MPI.
+**How it showed.** `MPI_Wait` after `MPI_Cancel` of a long send lasted until the receiver next called MPI.
 
-**Cause.** Only the receiver's library knows whether a receive has matched the offer.
+**Cause.** Only the receiver's library knew whether a receive had matched the offer.
+
+**Fix.** [The receiver's engine answers](../../docs/message-design.md#cancelled-sends). A send that was matched, or the send of a cancelled `MPI_Isendrecv`, hands its rest to a copy, so a persistent one can start again at once.
 
 | Way, on paper | Why not |
 |---|---|
 | Copy the message, and let the cancellation fail | MPI allows that, but the manual says that such a send can be cancelled. A program that sends again would deliver twice |
 | The same after a timeout | The receiver may have dropped the offer by then, and a new offer could be overtaken by later messages |
 | Always cancel, and post a matched receive again | Its buffer has been written, and later receives may have taken later messages |
-| Let the receiver's engine answer | It is sound, but each offer then needs a state in shared memory that rank and engine change atomically. The engines know nothing of offers today |
+| A state for each offer in shared memory | An earlier attempt took this to be what the engine needs, and gave up. One word for the offer that is being matched is enough, since the order of messages tells of earlier matches |
+| A list of fixed length, with the old way once it is full | A program that cancels thousands of sends would wait again. The engine keeps the overflow, and a rank that finds the list short asks for the rest |
 
-**Tests.** `messages/cancel_waits` is expected to fail.
+**What no runtime can do.** The wait still needs the receiver's machine. While that is silent, the sender cannot know whether the message was received, and could end the wait only by never cancelling anything.
+The wait for a cancelled receive that has matched a long message needs the sender's bytes, and so its calls.
+
+**Cost.** A fenced store for each matched offer, and one more short message for each matched probe of one. A message that leaves at once pays a test of a flag. None of this was timed. The mailbox and the records changed, which no file stores.
+
+**Tests.** `messages/cancel_waits` and `test_the_wait_for_a_cancelled_send_is_local`. That holds the receiver in a page fault between its match and its answer, to force the race.

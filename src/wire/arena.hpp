@@ -18,6 +18,7 @@
 #include "wire/local_ring.hpp"
 #include "wire/traffic.hpp"
 #include "wire/wait_notice.hpp"
+#include "wire/withdrawal.hpp"
 #include "wire/worker.hpp"
 
 namespace tidelock::wire {
@@ -28,7 +29,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 20;
+inline constexpr std::uint32_t kArenaVersion = 21;
 
 // Offsets in the arena.
 struct Heaps {
@@ -121,6 +122,7 @@ struct Mailbox {
   std::array<LocalRing, kLocalRings> local_rings;
   SendPool send_pool;
   WaitNotice wait_notice;
+  WithdrawalList withdrawals;
   alignas(kCacheLine) std::array<IntentSlot, IntentSlot::kCount> intents;
   std::atomic<std::uint32_t> is_open;  // once the rank has ended, no process may become it
   std::uint64_t own_heap;              // its offset

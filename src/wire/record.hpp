@@ -44,6 +44,9 @@ enum class Kind : std::uint32_t {
   kVouch,
   kRevocationStep,
   kAmendment,  // a view that starts or ends worlds, encoded as a datagram
+  // See withdrawal.hpp.
+  kWithdrawOffer,
+  kWithdrawalDone,
   // Rank to its own engine.
   kAttach,
   kExpose,

@@ -83,6 +83,29 @@ void RankPort::warn_of_revocation() {
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
+bool RankPort::bar_from_matching(std::uint64_t offer) {
+  if (closed_) return true;
+  wire::WithdrawalList& list = mailbox_->withdrawals;
+  has_unlisted_ = true;  // before the rank can ask for it
+  list.begun.fetch_add(1);
+  const bool is_barred = list.matching.load() != offer;
+  unlisted_.push_back(is_barred ? offer : wire::WithdrawalList::kNoOffer);
+  list_withdrawals();
+  return is_barred;
+}
+
+void RankPort::list_withdrawals() {
+  wire::WithdrawalList& list = mailbox_->withdrawals;
+  std::uint64_t listed = list.listed.load();
+  while (!unlisted_.empty() && listed - list.read.load() < list.offers.size()) {
+    list.offers[listed++ % list.offers.size()] = unlisted_.front();
+    unlisted_.pop_front();
+  }
+  list.listed.store(listed);
+  has_unlisted_ = !unlisted_.empty();
+  mailbox_->wake(wire::Mailbox::kForSpace);
+}
+
 bool RankPort::confirm_death() {
   if (!is_exiting_ && pid != 0 && is_exiting(pid)) is_exiting_ = true;
   return is_exiting_;
@@ -124,6 +147,7 @@ void RankPort::move_backlog() {
 
 void RankPort::publish() {
   if (closed_) return backlog_.clear();
+  if (!unlisted_.empty()) list_withdrawals();
   move_backlog();
   show_inbox();
 }

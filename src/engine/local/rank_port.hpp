@@ -33,7 +33,7 @@ class RankPort final : public protocol::Outbox {
   bool is_dying() override { return mailbox_->life_sign.has_gone() && confirm_death(); }
   void stop_watching() { mailbox_->life_sign.withdraw(); }  // once the rank is fenced off
   std::uint64_t own_bytes() const { return mailbox_->own_bytes.load(); }
-  bool has_backlog() const { return mailbox_->backlog.load() != 0; }
+  bool has_backlog() const { return mailbox_->backlog.load() != 0 || has_unlisted_; }
   const wire::Stage& stage() const { return mailbox_->stage; }
   wire::Delegations& delegations() const { return mailbox_->delegations; }
   wire::EarlySocket& early_socket() const { return mailbox_->early_socket; }
@@ -66,6 +66,7 @@ class RankPort final : public protocol::Outbox {
   }
   void condemn() override;
   void warn_of_revocation() override;
+  bool bar_from_matching(std::uint64_t offer) override;
   std::uint64_t position() const override { return outbox_.position(); }
   wire::IntentSlot& intent_slot(std::size_t index) override { return mailbox_->intents[index]; }
 
@@ -83,6 +84,7 @@ class RankPort final : public protocol::Outbox {
   std::span<const wire::LocalRing> local_rings() const;
   wire::Record front();
   bool confirm_death();
+  void list_withdrawals();
   void move_backlog();
   void show_inbox();
 
@@ -93,6 +95,7 @@ class RankPort final : public protocol::Outbox {
   std::atomic<bool> closed_ = false;
   std::atomic<bool> corrupted_ = false;
   std::atomic<bool> is_exiting_ = false;
+  std::atomic<bool> has_unlisted_ = false;
 
   alignas(wire::kCacheLine) std::atomic<std::uint64_t> urgent_seen_ = 0;
   wire::QueueReader<> outbox_;
@@ -104,6 +107,8 @@ class RankPort final : public protocol::Outbox {
   std::atomic<bool> mailed_ = false;
   std::deque<Buffer> backlog_;     // records, in pieces
   std::size_t backlog_moved_ = 0;  // of the first piece
+
+  std::deque<std::uint64_t> unlisted_;  // withdrawn offers for which the mailbox has no place yet
 };
 
 }  // namespace tidelock::engine

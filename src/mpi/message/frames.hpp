@@ -38,12 +38,11 @@ constexpr std::int64_t eager_cost(std::int64_t bytes) { return bytes + kEagerOve
 inline constexpr std::int64_t kCreditLump = 128 << 10;
 
 enum class FrameKind : std::uint64_t {
-  kEager,   // an Envelope, then the message
-  kOffer,   // OfferFrame
-  kEarly,   // StreamFrame, then that many bytes; these directly follow their offer or push
-  kPush,    // StreamFrame: credit has come, so all bytes of this offer follow, and need no answer
-  kCancel,  // StreamFrame: take back this offer unless it has been matched
-  kCancelled,     // StreamFrame: bytes is 1 if it was taken back, unless it has been accepted
+  kEager,    // an Envelope, then the message
+  kOffer,    // OfferFrame
+  kEarly,    // StreamFrame, then that many bytes; these directly follow their offer or push
+  kPush,     // StreamFrame: credit has come, so all bytes of this offer follow, and need no answer
+  kClaimed,  // StreamFrame: a matched probe has taken this offer
   kAbandoned,     // StreamFrame: the send has ended with an error of the sender's own
   kAccept,        // StreamFrame: send this many more bytes
   kData,          // StreamFrame, then that many bytes

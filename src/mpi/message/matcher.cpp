@@ -26,7 +26,7 @@ void Matcher::unpost(Receive& receive) {
   posted_[pattern_of(receive.link_.key)].erase(receive.link_);
 }
 
-Receive* Matcher::take_posted(const Envelope& envelope) {
+Receive* Matcher::find_posted(const Envelope& envelope) {
   Receive* oldest = nullptr;
   for (unsigned pattern = 0; pattern < kPatterns; ++pattern) {
     if (posted_[pattern].empty()) continue;
@@ -35,7 +35,6 @@ Receive* Matcher::take_posted(const Envelope& envelope) {
       oldest = receive;
     }
   }
-  if (oldest != nullptr) unpost(*oldest);
   return oldest;
 }
 

@@ -63,8 +63,8 @@ class Matcher {
  public:
   void post(Receive& receive);
   void unpost(Receive& receive);
-  // Removes and returns the oldest receive that a message with this envelope matches.
-  Receive* take_posted(const Envelope& envelope);
+  // The oldest receive that a message with this envelope matches.
+  Receive* find_posted(const Envelope& envelope);
   std::vector<Receive*> all_posted();
   bool any_posted() const { return !std::ranges::all_of(posted_, &EnvelopeQueue<Receive>::empty); }
 

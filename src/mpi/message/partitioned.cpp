@@ -39,7 +39,7 @@ class PartitionedSend final : public Send {
   // Until its last partition is ready the sender knows nothing of it, and so cannot fail it.
   void refresh() override {
     const Route& route = message_.route;
-    if (missing_ == 0) return;
+    if (missing_ == 0) return Send::refresh();
     const Rank peer = route.peer == kNoPeer ? kAnyPeer : route.peer;
     if (std::optional<Error> error = obstacle(route.envelope.context, peer))
       fail(std::move(*error));

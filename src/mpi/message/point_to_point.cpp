@@ -12,6 +12,12 @@ namespace {
 
 using Mode = Send::Mode;
 
+// It is cancelled only for lack of memory, so it makes no copy.
+class BlockingSend final : public Send {
+ public:
+  void refresh() override {}
+};
+
 class PersistentSend final : public Send {
  public:
   PersistentSend(Outgoing message, Mode mode) : message_(std::move(message)), mode_(mode) {}
@@ -79,7 +85,7 @@ class Exchange final : public Request {
   }
 
   void refresh() override {
-    if (!send_.done() || !receive_.done()) return;
+    if (!receive_.done() || !send_.check()) return;
     status = receive_.status;
     if (receive_.error() != nullptr) fail(*receive_.error());
     if (send_.error() != nullptr) fail(*send_.error());
@@ -87,8 +93,13 @@ class Exchange final : public Request {
   }
 
   std::optional<Error> interruption() override { return receive_.interruption(); }
-  void cancel() override { receive_.cancel(); }
   void prepare_status() override { receive_.prepare_status(); }
+
+  void cancel() override {
+    receive_.cancel();
+    send_.comm = comm;
+    send_.end_locally();
+  }
 
   void on_free() override {
     send_.on_free();
@@ -150,7 +161,7 @@ void send_now(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest,
               MPI_Comm comm, Mode mode) {
   const Outgoing message(route_to(comm_of(comm), dest, tag), buf, count, datatype);
   if (!send_at_once(message, mode)) {
-    Send send;
+    BlockingSend send;
     message.start(send, mode);
     complete_or_withdraw(send, [&] { send.wait_until_done(); });
     send.wait();

@@ -18,8 +18,11 @@ struct Matched {
 auto& matched =
     *new HandleTable<MPI_Message, Matched>(MPI_MESSAGE_NULL, MPI_ERR_REQUEST, "message");
 
-Arrival* look(const Comm& comm, const Route& wanted) {
-  if (Arrival* arrival = receiver.matcher().find_arrival(wanted.envelope)) return arrival;
+// Moves the message that it finds to `claimed`, unless that is null.
+Arrival* look(const Comm& comm, const Route& wanted, std::unique_ptr<Arrival>* claimed) {
+  if (claimed != nullptr) *claimed = receiver.claim(wanted.envelope);
+  Arrival* arrival = claimed != nullptr ? claimed->get() : receiver.find(wanted.envelope);
+  if (arrival != nullptr) return arrival;
   const std::optional<Error> error =
       wanted.peer == kAnyPeer ? wildcard_obstacle(comm) : obstacle(comm.context, wanted.peer);
   if (error) throw Error(*error);
@@ -38,8 +41,10 @@ bool probe(int source, int tag, MPI_Comm comm, bool blocking, MPI_Message* handl
     if (handle != nullptr) *handle = MPI_MESSAGE_NO_PROC;
     return true;
   }
-  if (receiver.matcher().find_arrival(wanted.envelope) == nullptr) port::poll_politely();
-  Arrival* arrival = look(*on, wanted);
+  if (receiver.find(wanted.envelope) == nullptr) port::poll_politely();
+  std::unique_ptr<Arrival> claimed;
+  const auto find = [&] { return look(*on, wanted, handle != nullptr ? &claimed : nullptr); };
+  Arrival* arrival = find();
   const auto awaited = [&] { return awaited_on(wanted, port::Activity::kReceive); };
   FinalizeProbe finalize_probe;
   for (port::Waiting waiting; blocking && arrival == nullptr;) {
@@ -49,12 +54,12 @@ bool probe(int source, int tag, MPI_Comm comm, bool blocking, MPI_Message* handl
         throw absence_of(*finalized_peer);
     }
     port::wait();
-    arrival = look(*on, wanted);
+    arrival = find();
   }
   if (arrival == nullptr) return false;
   copy_status(status, status_of(arrival->route.envelope, arrival->bytes));
   if (handle != nullptr) {
-    *handle = matched.insert(std::make_shared<Matched>(Matched{receiver.claim(*arrival), on}));
+    *handle = matched.insert(std::make_shared<Matched>(Matched{std::move(claimed), on}));
   }
   return true;
 }

@@ -77,10 +77,8 @@ class Dispatcher final : public port::Listener {
       }
       case FrameKind::kPush:
         return receiver.on_push(source, take_frame<StreamFrame>(payload));
-      case FrameKind::kCancel:
-        return receiver.on_cancel(source, take_frame<StreamFrame>(payload));
-      case FrameKind::kCancelled:
-        return sender.on_cancelled(take_frame<StreamFrame>(payload));
+      case FrameKind::kClaimed:
+        return sender.on_claimed(take_frame<StreamFrame>(payload));
       case FrameKind::kAbandoned:
         return receiver.on_abandoned(take_frame<StreamFrame>(payload));
       case FrameKind::kAccept:
@@ -118,6 +116,12 @@ class Dispatcher final : public port::Listener {
         keep_piece(source, peek);
         return on_message(source, pieces.extract(source).mapped());
     }
+  }
+
+  void on_withdrawn(std::uint64_t offer) override { receiver.drop_offer(offer); }
+
+  void on_withdrawal_done(std::uint64_t offer, bool is_being_matched) override {
+    sender.on_withdrawal_done(offer, is_being_matched);
   }
 
   void on_news() override {

@@ -8,6 +8,7 @@
 #include "mpi/message/sender.hpp"
 #include "mpi/port/latest_contexts.hpp"
 #include "mpi/port/reserve.hpp"
+#include "mpi/port/withdrawals.hpp"
 
 namespace tidelock::mpi::message {
 
@@ -15,23 +16,60 @@ namespace {
 
 Error abandoned() { return {MPI_ERR_OTHER, "the sender left the message for an error of its own"}; }
 
+// Runs `match`, which tells the sender, unless the send has been cancelled. Returns whether it did.
+template <class Match>
+bool match_unless_withdrawn(const Notice& notice, Match match) {
+  std::optional<port::Matching> matching;
+  if (notice.wants_answer) {
+    matching.emplace(notice.offer);
+    if (port::is_withdrawn(notice.offer)) return false;
+  }
+  match();
+  return true;
+}
+
 }  // namespace
+
+template <class Use>
+bool Receiver::take_arrival(const Envelope& wanted, Use use) {
+  while (Arrival* arrival = matcher_.find_arrival(wanted)) {
+    if (match_unless_withdrawn(*arrival, [&] { use(*arrival); })) return true;
+    repay(*matcher_.take(*arrival));
+  }
+  return false;
+}
 
 void Receiver::start(Receive& receive) {
   const Route& route = receive.route_;
   // A message that arrived before its sender failed is still delivered.
-  if (Arrival* arrival = matcher_.find_arrival(route.envelope)) {
-    deliver(receive, *matcher_.take(*arrival));
-  } else if (std::optional<Error> error = obstacle(route.envelope.context, route.peer)) {
+  const auto receive_it = [&](Arrival& arrival) { deliver(receive, *matcher_.take(arrival)); };
+  if (take_arrival(route.envelope, receive_it)) return;
+  if (std::optional<Error> error = obstacle(route.envelope.context, route.peer)) {
     receive.fail(std::move(*error));
   } else {
     matcher_.post(receive);
   }
 }
 
-std::unique_ptr<Arrival> Receiver::claim(Arrival& arrival) {
-  if (arrival.wants_answer) claimed_.insert(arrival.offer);
-  return matcher_.take(arrival);
+Arrival* Receiver::find(const Envelope& wanted) {
+  while (Arrival* arrival = matcher_.find_arrival(wanted)) {
+    if (!arrival->wants_answer || !port::is_withdrawn(arrival->offer)) return arrival;
+    repay(*matcher_.take(*arrival));
+  }
+  return nullptr;
+}
+
+std::unique_ptr<Arrival> Receiver::claim(const Envelope& wanted) {
+  std::unique_ptr<Arrival> claimed;
+  take_arrival(wanted, [&](Arrival& arrival) {
+    if (arrival.wants_answer) {
+      claimed_.insert(arrival.offer);
+      if (!port::failed(arrival.route.peer))
+        send_frame(arrival.route.peer, StreamFrame{FrameKind::kClaimed, arrival.offer});
+    }
+    claimed = matcher_.take(arrival);
+  });
+  return claimed;
 }
 
 void Receiver::deliver_claimed(Receive& receive, const Arrival& arrival) {
@@ -84,8 +122,12 @@ void Receiver::close(ContextId context, bool stragglers) {
 }
 
 bool Receiver::dispose_of(const Notice& notice) {
-  if (Receive* receive = matcher_.take_posted(notice.route.envelope)) {
-    deliver(*receive, notice);
+  if (Receive* receive = matcher_.find_posted(notice.route.envelope)) {
+    const auto receive_it = [&] {
+      matcher_.unpost(*receive);
+      deliver(*receive, notice);
+    };
+    if (!match_unless_withdrawn(notice, receive_it)) repay(notice);
     return true;
   }
   if (!unwanted(notice.route.envelope)) return false;
@@ -133,15 +175,12 @@ void Receiver::on_early(Rank source, const StreamFrame& frame, Bytes payload) {
   if (!dispose_of(*arrival)) matcher_.keep(std::move(arrival));
 }
 
-void Receiver::on_cancel(Rank source, const StreamFrame& frame) {
-  drop_arrivals([&](const Arrival& arrival) { return arrival.offer == frame.id; });
-  // If a receive has matched it, the sender gets the acceptance before this.
-  send_frame(source,
-             StreamFrame{FrameKind::kCancelled, frame.id, claimed_.contains(frame.id) ? 0 : 1});
+void Receiver::drop_offer(std::uint64_t offer) {
+  drop_arrivals([&](const Arrival& arrival) { return arrival.offer == offer; });
 }
 
 void Receiver::on_abandoned(const StreamFrame& frame) {
-  drop_arrivals([&](const Arrival& arrival) { return arrival.offer == frame.id; });
+  drop_offer(frame.id);
   claimed_.erase(frame.id);
   if (const auto stream = streams_.find(frame.id); stream != streams_.end()) {
     stream->second->abort(abandoned());

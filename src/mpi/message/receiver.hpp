@@ -26,10 +26,13 @@ inline MPI_Status status_of(const Envelope& envelope, std::int64_t bytes) {
 class Receiver {
  public:
   void start(Receive& receive);
+  // The oldest arrival that a receive with this envelope would match.
+  Arrival* find(const Envelope& wanted);
   // For a matched probe, and then its receive. In between the sender cannot cancel.
-  std::unique_ptr<Arrival> claim(Arrival& arrival);
+  std::unique_ptr<Arrival> claim(const Envelope& wanted);
   void deliver_claimed(Receive& receive, const Arrival& arrival);
   void forget(Receive& receive);
+  void drop_offer(std::uint64_t offer);
   void forget_peer(Rank failed) { debts_.erase(failed); }
   std::vector<Receive*> unfinished();
   Matcher& matcher() { return matcher_; }
@@ -40,7 +43,6 @@ class Receiver {
 
   void on_notice(const Notice& notice);
   void on_push(Rank source, const StreamFrame& frame);
-  void on_cancel(Rank source, const StreamFrame& frame);
   void on_abandoned(const StreamFrame& frame);
   void on_early(Rank source, const StreamFrame& frame, Bytes payload);
   void on_data(Rank source, const StreamFrame& frame, Bytes payload);
@@ -57,6 +59,9 @@ class Receiver {
     type operator()(const Arrival& arrival) const { return arrival.offer; }
   };
 
+  // Gives `use` the arrival that find() would. Returns whether there was one.
+  template <class Use>
+  bool take_arrival(const Envelope& wanted, Use use);
   void deliver(Receive& receive, const Notice& notice);
   static void finish(Receive& receive);
   // Gives it to a posted receive, or drops it. False if it has to be kept.

@@ -8,6 +8,7 @@
 
 #include "mpi/message/receiver.hpp"
 #include "mpi/port/channel.hpp"
+#include "mpi/port/withdrawals.hpp"
 #include "mpi/port/worlds.hpp"
 #include "wire/unique_ids.hpp"
 
@@ -84,6 +85,8 @@ void Sender::start(Send& send, Send::Mode mode) {
                              : !lent && credit >= kEagerCredit / 2 ? std::min(bytes, kMaxEarly)
                                                                    : 0;
   if (early > 0) credit -= eager_cost(early);
+  send.offer_ = Send::Offer::kOpen;
+  send.must_end_locally_ = false;
   do {
     send.id_ = wire::ids_of(port::my_rank()).cyclic(offers_made_++);
   } while (!offers_.emplace(send.id_, &send).second);
@@ -100,12 +103,26 @@ void Sender::start(Send& send, Send::Mode mode) {
 }
 
 void Sender::cancel(Send& send) {
-  if (send.id_ == 0 || send.is_linked()) return;  // not offered yet, or already matched
+  if (send.id_ == 0 || send.offer_ != Send::Offer::kOpen) return;
   send.unpaid_.unlink();
-  send_frame(send.route_.peer, StreamFrame{FrameKind::kCancel, send.id_});
+  send.offer_ = Send::Offer::kBeingWithdrawn;
+  port::withdraw_offer(send.route_.peer, send.id_);
   // A program that sends to itself expects to know at once whether it must still receive.
-  send.cancelling_ = send.route_.peer == port::my_rank();
-  port::wait_until([&] { return !send.cancelling_ || send.done(); });
+  if (send.route_.peer != port::my_rank()) return;
+  port::wait_until([&] { return send.offer_ != Send::Offer::kBeingWithdrawn || send.done(); });
+}
+
+void Sender::hand_over(Send& send, Send& heir) {
+  heir.comm = send.comm;
+  heir.route_ = send.route_;
+  heir.shelter_ = std::move(send.shelter_);
+  heir.buffer_ = send.buffer_;
+  heir.cursor_ = send.cursor_;
+  heir.wanted_ = send.wanted_;
+  heir.id_ = std::exchange(send.id_, 0);
+  heir.swap_nodes(send);
+  heir.unpaid_.swap_nodes(send.unpaid_);
+  offers_.at(heir.id_) = &heir;
 }
 
 void Sender::stop_streaming(Send& send) {
@@ -128,19 +145,29 @@ void Sender::on_accept(Rank source, const StreamFrame& frame) {
   Send& send = *offer->second;
   if (frame.bytes == 0) return finish(send);
   Peer& peer = peers_[source];
+  send.offer_ = Send::Offer::kMatched;
   send.wanted_ = frame.bytes;
   send.unpaid_.unlink();
   peer.accepted.push_back(send);
   stream(peer);
 }
 
-void Sender::on_cancelled(const StreamFrame& frame) {
-  const auto offer = offers_.find(frame.id);
-  if (offer == offers_.end()) return;
-  offer->second->cancelling_ = false;
-  if (frame.bytes == 0 || offer->second->wanted_ > 0) return;
-  set_status_cancelled(offer->second->status, true);
-  finish(*offer->second);
+void Sender::on_claimed(const StreamFrame& frame) {
+  if (const auto offer = offers_.find(frame.id); offer != offers_.end()) {
+    offer->second->offer_ = Send::Offer::kMatched;
+  }
+}
+
+void Sender::on_withdrawal_done(std::uint64_t id, bool is_being_matched) {
+  const auto offer = offers_.find(id);
+  if (offer == offers_.end() || offer->second->offer_ != Send::Offer::kBeingWithdrawn) return;
+  Send& send = *offer->second;
+  if (is_being_matched) {
+    send.offer_ = Send::Offer::kMatched;
+  } else {
+    set_status_cancelled(send.status, true);
+    finish(send);
+  }
 }
 
 void Sender::on_stop(const StreamFrame& frame) {

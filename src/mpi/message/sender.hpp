@@ -19,11 +19,14 @@ class Sender {
   void start(Send& send, Send::Mode mode);
   bool is_short_of_credit(Rank peer) { return peers_[peer].eager_credit < kEagerCredit * 3 / 4; }
   void cancel(Send& send);
+  // Moves what is left of a sheltered send to `heir`, which is new.
+  void hand_over(Send& send, Send& heir);
   void forget(Send& send);
   void forget_peer(Rank failed) { peers_.erase(failed); }
 
   void on_accept(Rank source, const StreamFrame& frame);
-  void on_cancelled(const StreamFrame& frame);
+  void on_claimed(const StreamFrame& frame);
+  void on_withdrawal_done(std::uint64_t id, bool is_being_matched);
   void on_stop(const StreamFrame& frame);
   void on_credit(Rank source, const StreamFrame& frame);
   void on_news();

@@ -100,16 +100,36 @@ void Send::start(const Route& route, Bytes bytes) {
   start(route, bytes.data(), std::ssize(bytes), datatype_of(MPI_BYTE));
 }
 
-void Send::cancel() { sender.cancel(*this); }
+void Send::cancel() {
+  end_locally();
+  sender.cancel(*this);
+}
+
+void Send::refresh() try {
+  if (!must_end_locally_ || id_ == 0 || offer_ == Offer::kBeingWithdrawn) return;
+  must_end_locally_ = false;
+  copy_to_shelter();
+  const auto heir = std::make_shared<Send>();
+  adopt(heir);  // which may let in another thread
+  if (id_ == 0) return heir->complete();
+  sender.hand_over(*this, *heir);
+  complete();
+} catch (const std::bad_alloc&) {
+  return;  // it then waits for its receiver
+}
 
 void Send::shelter() {
-  if (id_ == 0 || shelter_) return;
   try {
-    open_shelter(nullptr);
+    copy_to_shelter();
   } catch (const std::bad_alloc&) {
     send_frame(route_.peer, StreamFrame{FrameKind::kAbandoned, id_});
-    return abort(no_shelter());
+    abort(no_shelter());
   }
+}
+
+void Send::copy_to_shelter() {
+  if (id_ == 0 || shelter_) return;
+  open_shelter(nullptr);
   shelter_->cursor.pack(buffer_, MutableBytes(shelter_->bytes.get(), cursor_.remaining()));
   buffer_ = shelter_->bytes.get();
   lender_.take_back();  // the receiver then asks for a stream
@@ -117,6 +137,7 @@ void Send::shelter() {
 
 // Python frees the buffer with the request, or else at its own end, before MPI_Finalize.
 void Send::on_free() {
+  must_end_locally_ = false;
   if (id_ != 0 && port::python::is_running()) shelter();
 }
 

@@ -82,20 +82,27 @@ class Send : public Transfer, public boost::intrusive::list_base_hook<> {
              Mode mode = Mode::kStandard);
   void start(const Route& route, Bytes bytes);
   void cancel() override;
+  // Has a test or wait complete it without the receiver, which then gets the rest from a copy.
+  void end_locally() { must_end_locally_ = true; }
+  void refresh() override;
   void shelter() override;
   void on_free() override;
   port::Awaited awaited() const override { return awaited_on(route_, port::Activity::kSend); }
 
  private:
   friend class Sender;
+  enum class Offer : std::uint8_t { kOpen, kBeingWithdrawn, kMatched };
+
   void withdraw() final;
+  void copy_to_shelter();
 
   const void* buffer_ = nullptr;
   // Linked while only a lack of credit keeps it from leaving.
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
       unpaid_;
   Lender lender_;
-  bool cancelling_ = false;
+  Offer offer_ = Offer::kOpen;
+  bool must_end_locally_ = false;
   std::int64_t wanted_ = 0;  // bytes that the receiver still expects
 };
 

@@ -37,6 +37,8 @@ std::uint32_t written_fate(Rank rank, wire::Fate fate);
 // Its offset in the arena, or 0.
 std::uint64_t mailbox_start(Rank rank);
 
+// Neither handles input. The engine ends these waits with Mailbox::kForSpace.
+void wait_for_engine(const std::function<bool()>& is_done);
 void wait_for_space(std::size_t bytes);
 // Makes the engine read all that is published now, and not at its next tick.
 void hurry();

@@ -10,6 +10,7 @@
 #include "mpi/port/reserve.hpp"
 #include "mpi/port/threads.hpp"
 #include "mpi/port/waiting.hpp"
+#include "mpi/port/withdrawals.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
@@ -45,6 +46,14 @@ void dispatch(const wire::Record& record) {
   } else if (wire::is_reply(kind) || kind == Kind::kRevoked) {
     spread_news();  // no reply may complete an epoch that earlier news has ended
     listeners.windows->on_reply(record);
+  } else if (kind == Kind::kWithdrawOffer) {
+    const std::uint64_t offer = record.as<wire::WithdrawOffer>().value().offer;
+    listeners.messages->on_withdrawn(offer);
+    forget_withdrawn(offer);
+  } else if (kind == Kind::kWithdrawalDone) {
+    spread_news();  // word of a match is dropped once its sender has failed
+    const auto done = record.as<wire::WithdrawalDone>().value();
+    listeners.messages->on_withdrawal_done(done.offer, done.is_being_matched != 0);
   } else if (kind == Kind::kDone) {
     done_errors[dones_received++ % done_errors.size()] =
         static_cast<int>(record.as<wire::Done>().value().error);
@@ -225,13 +234,16 @@ void wake_threads() {
   channel.mailbox->wake(Mailbox::kForInput);
 }
 
+void wait_for_engine(const std::function<bool()>& is_done) {
+  for (; !is_done(); serve_delegations()) {
+    rest_until(Mailbox::kForSpace,
+               [&] { return is_done() || channel.mailbox->delegations.need_owner(); });
+  }
+}
+
 void wait_for_space(std::size_t bytes) {
   hurry();
-  const auto has_room = [&] { return channel.outbox.has_room(bytes); };
-  for (; !has_room(); serve_delegations()) {
-    rest_until(Mailbox::kForSpace,
-               [&] { return has_room() || channel.mailbox->delegations.need_owner(); });
-  }
+  wait_for_engine([&] { return channel.outbox.has_room(bytes); });
 }
 
 void wait_until_read() { wait_for_space(wire::Queue::kBytes); }

@@ -58,6 +58,10 @@ class Listener {
  public:
   // `payload` is 8-byte aligned and valid during the call. No method may wait.
   virtual void on_message(Rank source, Bytes payload) = 0;
+  // See withdrawals.hpp. The first follows the offer at its receiver. The second is for its sender,
+  // and follows any word of an earlier match.
+  virtual void on_withdrawn(std::uint64_t offer) = 0;
+  virtual void on_withdrawal_done(std::uint64_t offer, bool is_being_matched) = 0;
   // failed(), cut_off(), expelled() or revoked() has changed.
   virtual void on_news() = 0;
   // Called after each batch of input, to advance whatever it unblocked.

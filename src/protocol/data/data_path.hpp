@@ -9,6 +9,7 @@
 
 #include "protocol/data/link_input.hpp"
 #include "protocol/data/origins.hpp"
+#include "protocol/data/withdrawals.hpp"
 
 namespace tidelock::protocol {
 
@@ -68,6 +69,7 @@ class DataPath {
   data::Outboxes outboxes_{context_, chores_, ends_, links_, backlogs_, ranks_, router_};
   data::Fences fences_{context_, handlers_, ends_, ranks_};
   data::Origins origins_{context_, handlers_, links_, ranks_, router_, outboxes_, fences_};
+  data::Withdrawals withdrawals_{context_, handlers_, ranks_, router_, outboxes_};
   data::LinkInput input_{context_, handlers_, chores_, links_,   leases_,
                          relays_,  ranks_,    router_, outboxes_};
   Mutex growth_mutex_;

@@ -21,6 +21,9 @@ class Outbox {
 
   // Warns the rank that a Revoked is coming. What it published before is found by refresh().
   virtual void warn_of_revocation() = 0;
+  // Keeps the rank from matching an offer from now on, or returns false if it is doing so just now.
+  // What it has said of an earlier match is found by refresh(). This needs its inbox locked too.
+  virtual bool bar_from_matching(std::uint64_t /*offer*/) { return true; }
   virtual std::uint64_t position() const = 0;
   // `index` is less than IntentSlot::kCount.
   virtual wire::IntentSlot& intent_slot(std::size_t index) = 0;

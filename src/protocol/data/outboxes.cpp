@@ -8,7 +8,9 @@ using wire::Kind;
 constexpr std::size_t kAsideBudget = 8 << 20;
 constexpr std::size_t kShare = 64 * 1024;  // for the rank at the head of a line
 
-bool is_for_rank(Kind kind) { return wire::is_message(kind) || wire::is_request(kind); }
+bool is_for_rank(Kind kind) {
+  return wire::is_message(kind) || wire::is_request(kind) || kind == Kind::kWithdrawOffer;
+}
 
 }  // namespace
 
@@ -132,7 +134,12 @@ bool Outboxes::pass(Turn& turn, const wire::Record& record) {
   }
   if (context_.is_local(record.header.destination) &&
       !context_.expelled.load(std::memory_order_relaxed)) {
-    router_.accept(turn, record, {});
+    if (record.header.kind == Kind::kWithdrawOffer) {
+      // It waits for the turn's end, since its handler locks another outbox.
+      std::ranges::copy(record.body, router_.send(turn, record.header));
+    } else {
+      router_.accept(turn, record, {});
+    }
   }
   return true;
 }
