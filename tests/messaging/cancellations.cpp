@@ -32,9 +32,10 @@ bool cancel(MPI_Request& request) {
   return was_cancelled(status);
 }
 
+int steps = 0;
+
 // Runs `step` at one rank, while the other stays outside MPI.
 void alone(int rank, auto step) {
-  static int steps = 0;
   const std::string name = "step" + std::to_string(++steps);
   if (me == rank) {
     await_file(name);
