@@ -12,6 +12,8 @@ A second tester (a model) showed that a blocking receive or broadcast did the sa
 
 **What is left.** gfortran copies a component, `cells%u`, in and out whatever the interface, unless that is `bind(C)` or `class(*)`, which give [wrong cells](fortran-section-wrong-cells.md). The library sees only the copy, so it could refuse only every blocking receive into a component, window memory or not. [`mpif.h`](fortran-old-style.md) still stores any section back after its other calls.
 
+The store that undoes the put is in the caller's code, after the library has returned. With MPICH 5.0.2 and `mpif.h`, the same scene loses the put to the component, and keeps one to its neighbour.
+
 **Cost.** A blocking receive into a strided section makes and frees a datatype. A collective compares the section with a copy.
 
 **Tests.** `clients/send_copied_back`, `window` and `constant`; `clients/section_put_undone`, where `component` is **open** and expected to fail. It forces its race: the peer adds between the two halves of one `MPI_Sendrecv`.

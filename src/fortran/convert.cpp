@@ -10,10 +10,19 @@ extern "C" {
 alignas(64) [[gnu::section(".data")]] Markers tidelock_markers_;
 alignas(64) [[gnu::section(".data")]] MPI_Status tidelock_no_status_;
 alignas(64) [[gnu::section(".data")]] MPI_Status tidelock_no_statuses_;
+alignas(64) MPI_Status tidelock_ignored_status;
+alignas(64) MPI_Status tidelock_ignored_statuses;
 }
 
 namespace tidelock::fortran {
 namespace {
+
+[[gnu::constructor]] void show_markers_to_c() {
+  MPI_F_STATUS_IGNORE = reinterpret_cast<MPI_Fint*>(&tidelock_no_status_);
+  MPI_F_STATUSES_IGNORE = reinterpret_cast<MPI_Fint*>(&tidelock_no_statuses_);
+  MPI_F08_STATUS_IGNORE = &tidelock_no_f08_status;
+  MPI_F08_STATUSES_IGNORE = &tidelock_no_f08_statuses;
+}
 
 struct Degrees {
   int in = 0;

@@ -23,11 +23,11 @@ extern struct Markers {
   int weights_empty;
   int errcodes_ignore;
 } tidelock_markers_;
-extern MPI_Status tidelock_no_status_, tidelock_no_statuses_;
+extern MPI_Status tidelock_no_status_, tidelock_no_statuses_;  // also the mpi module's
 // Those of the modules.
 extern int tidelock_bottom, tidelock_in_place, tidelock_buffer_automatic;
 extern int tidelock_unweighted, tidelock_weights_empty;
-extern MPI_Status tidelock_ignored_status, tidelock_ignored_statuses;
+extern MPI_Status tidelock_ignored_status, tidelock_ignored_statuses;  // of earlier releases
 extern MPI_Status tidelock_no_f08_status, tidelock_no_f08_statuses;
 int* tidelock_errcodes_ignore();
 }

@@ -31,7 +31,8 @@ def test_library_exports_exactly_what_the_headers_declare(mpi):
     exported = {name: kind for _, kind, name in map(str.split, symbols.stdout.splitlines())}
     for_fortran = {f"tidelock_attribute_{way}_integer": "T" for way in ("from", "to")}
     public = {name: "T" if name.startswith("P") else "W" for name in declared}
-    assert exported == public | for_fortran
+    variables = dict.fromkeys(re.findall(r"^extern \S+ (MPI_\w+);", headers, re.MULTILINE), "B")
+    assert exported == public | variables | for_fortran
 
 
 def test_docs_list_every_unsupported_routine(mpi):
