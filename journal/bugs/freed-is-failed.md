@@ -15,4 +15,4 @@ Revoking the window in earnest would spread to ranks that can still use it.
 
 **Cost.** None.
 
-**Tests.** `ServerTest.AFreedWindow*`, `late/freed_is_revoked`, and `epochs/freed_is_failed`. That case passed with this fix alone. Now that a cut-off is final, it expects every call after the heal to find the rank unreachable.
+**Tests.** `ServerTest.AFreedWindow*`, `epochs/freed_is_revoked`, in which a rank of the same machine locks the freed window and then reads its owner's other one, and `epochs/freed_is_failed`. That case passed with this fix alone. Now that a cut-off is final, it expects every call after the heal to find the rank unreachable.

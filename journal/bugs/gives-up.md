@@ -23,6 +23,7 @@ The answer travels behind that rank's messages, so one with no frame before it p
 **What a tester (a model) found in the first form.** It took a process for one thread until a second had made a call, so a worker's late first send lost to a false error. It now counts the process's threads (`messages/thread_sender`). Nonblocking file calls were left out (`messages/iwrite_deserter`), and without threads a nonblocking collective that gave up was resumed, and crashed.
 
 **Still open.** A loop of tests, and a wait that another rank or thread could still end, cannot be told from a correct program. A job without any error or failure is left alone. `messages/polls_deserter` is expected to fail.
+No runtime can end that loop rightly: up to any moment, its calls are those of a program that will cancel the receive next, for which an error is wrong. On MPICH 5.0.2 the tests give no error either, and even the control's `MPI_Wait` was still waiting after 12 s.
 
 **Tests.** `test_a_rank_gives_up_and_finalizes`, `test_nobody_waits_for_a_rank_that_left_an_error_uncaught`.
 

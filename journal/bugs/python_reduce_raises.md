@@ -8,6 +8,9 @@ Found by a tester (a model).
 
 **Fix.** None. `MPI4PY_RC_FAST_REDUCE=0` avoids it, but as a default that [broke large reductions](python_large_reduce.md) that had no error in them.
 
+No runtime can mend it. The ranks that caught the exception skip a send or a broadcast and begin their next reduction, and the library cannot make the others raise a `TypeError`.
+With mpi4py 4.1.2 on MPICH 5.0.2, the script was still waiting after 12 s, and its control passed.
+
 **Cost.** A script that catches such an exception must export that setting.
 
 **Tests.** `python/python_reduce_raises`, which is expected to fail.

@@ -55,7 +55,14 @@ void trade_at_random(int rounds) {
   }
 }
 
-CASE(traffic_keeps_its_order) { trade_at_random(400); }
+// It goes on for as long as the file `while=` exists.
+CASE(traffic_keeps_its_order) {
+  for (int goes_on = 1; goes_on != 0;) {
+    trade_at_random(400);
+    goes_on = access(option("while", "").c_str(), F_OK) == 0 ? 1 : 0;
+    CHECK_MPI(MPI_Bcast(&goes_on, 1, MPI_INT, 0, world));
+  }
+}
 
 CASE(a_message_arrives_while_its_sender_is_away) {
   talk();

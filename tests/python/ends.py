@@ -16,7 +16,7 @@ if world.rank == 0:
     time.sleep(0.5)  # until the other's interpreter has ended
     message = bytearray(LONG)
     try:
-        if how == "exit":  # see python_idle_thread among the cases
+        if "blocking" in sys.argv:
             world.Recv(message, 1, tag=2)
         else:
             world.Irecv(message, 1, tag=2).Wait()

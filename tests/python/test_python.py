@@ -55,10 +55,16 @@ def test_no_call_uses_the_buffers_of_a_dropped_request(start, machines, tmp_path
 
 @pytest.mark.unsanitized
 @pytest.mark.parametrize(
-    "how, seen, status", [("raise", "failed", 1), ("exit", "gave up", 5), ("return", "intact", 0)]
+    "how, seen, status",
+    [
+        ("raise", "failed", 1),
+        ("exit", "gave up", 5),
+        ("exit blocking", "gave up", 5),
+        ("return", "intact", 0),
+    ],
 )
 def test_a_script_ends_with_messages_pending(start, how, seen, status):
-    result = start("ends.py", how, flags=["-B"], ranks=2).wait(check=False)
+    result = start("ends.py", *how.split(), flags=["-B"], ranks=2).wait(check=False)
     assert (result.stdout, result.returncode) == (f"{seen}\n", status)
 
 

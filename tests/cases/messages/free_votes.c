@@ -3,6 +3,7 @@
 // finalizes. The others' next two agreements must not report that every rank said yes.
 // "shrink", "dup", "split", "respawn", "replace": that call in place of the agreement. "revoke": it
 // revokes first. "control": it finalizes without freeing the communicator.
+// "leader": the others name it as their leader in MPI_Intercomm_create.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -41,6 +42,8 @@ int main(int argc, char** argv) {
       error = MPI_Comm_dup(comm, &made);
     else if (given(argv, "split"))
       error = MPI_Comm_split(comm, 0, rank, &made);
+    else if (given(argv, "leader") && step >= 2)
+      error = MPI_Intercomm_create(comm, size - 1, MPI_COMM_NULL, 0, 0, &made);
     else
       error = MPIX_Comm_agree(comm, &flag);
     MPI_Error_class(error, &error);
