@@ -7,6 +7,7 @@
 #pragma once
 
 #include "engine/poller.hpp"
+#include "launch/system/files.hpp"
 
 namespace tidelock::launch {
 
@@ -26,11 +27,13 @@ class PipeTap {
   // The rank has read all, and the end is not confirmed.
   bool is_used_up() const { return is_used_up_ && to_rank_; }
 
-  // To be called now and then too, since the poller misses reads from a pipe that was enlarged.
+  // To be called now and then too, since the poller misses reads from a pipe that was not full.
   void pass_on();
 
  private:
-  ssize_t show_piece();
+  ssize_t show_from_socket();
+  ssize_t show_from_pipe();
+  void show_end();
   void take_what_was_read();
   void close();
 
@@ -38,6 +41,7 @@ class PipeTap {
   bool is_socket_;
   Fd to_rank_;
   Fd null_;
+  Pipe copy_ = make_pipe();  // empty between calls
   engine::Poller& poller_;
   std::function<void(int)> on_closed_;
   std::size_t shown_ = 0;  // copied to the rank, and still in the source
@@ -45,6 +49,7 @@ class PipeTap {
   bool has_failed_ = false;
   bool is_used_up_ = false;
   bool end_is_confirmed_ = false;
+  bool has_shown_end_ = false;  // to_rank_ is then a reading end
 };
 
 }  // namespace tidelock::launch
