@@ -23,3 +23,5 @@ This also fails such a job whose output is safe. At first it failed one whose le
 **What is left.** Many unfinished lines of nearly 1 MiB can overrun the reserve. Naming the file needs room in its folder. A file system that allocates anew at each write may not keep the reservation. Only tmpfs was filled in tests.
 
 **Tests.** `output/late_spool` in four forms, `full_spool` and `false_spool_loss`.
+
+The status has since come to [rest on proof](end-on-proof.md), and no longer on the size of the reserve.

@@ -10,6 +10,6 @@
 
 **Other ways.** The list alone missed a crash in the job's last second, in 1 run of 10. The end of a rank's pipes is no proof, since a filter that dies with its machine closes them too. Holding back a machine's end until its output is out would make the engines wait for the reader.
 
-**Cost, and what is left.** A host that is lost between its last rank's end and that message fails the job, though its output may have been whole. One that `mpiexec` stops hearing before its ranks end, and that loses power in the job's last seconds, passes for one that keeps its output in a file. `mpiexec` names it.
+**Cost, and what is left.** A host that is lost between its last rank's end and that message fails the job, though its output may have been whole. A host that `mpiexec` had stopped hearing [came later](unheard_power_loss.md).
 
 **Tests.** Case `launch/crash_with_output`.

@@ -10,6 +10,6 @@
 
 **Other ways.** Refusing `--join` in such a job would have missed hosts that `tidelock add` starts while `mpiexec` is out of reach.
 
-**Cost, and what is left.** Ctrl-Z and user signals still reach only the hosts that `mpiexec` started.
+**Cost, and what is left.** Other signals [came later](signals_to_joiners.md).
 
 **Tests.** Case `launch/outlived_by_joiners`.

@@ -6,6 +6,10 @@
 
 **Cause.** It was taken wherever it fitted.
 
-**It is open.** We tried taking the reserve from the working directory only if it is at most a tenth of the free room. This case then held, but five forms of `output/late_spool` and `unheard_leftover` failed: a host without a reserve loses the output that the reserve would have saved. Any other share only moves that line.
+**Fix.** It takes at most a hundredth of the free room. That is safe since [a failed write fails the job](../end-on-proof.md), however late.
 
-**Test.** Case `output/reserve_in_small_folder` is expected to fail.
+**What failed.** Taking no reserve at all from a small folder lost the output that five other cases expect to be saved.
+
+**Cost.** A host with a small folder saves less once that is full.
+
+**Test.** Case `output/reserve_in_small_folder`.

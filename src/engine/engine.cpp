@@ -84,6 +84,9 @@ class Loop final : public Engine, Machine::Host {
   void rank_stopped(Rank rank) override { machine_.rank_stopped(rank); }
   void rank_continued(Rank rank) override { machine_.rank_continued(rank); }
   void note_leftovers(Rank rank) override { machine_.note_leftovers(rank); }
+  void hold_end() override { machine_.hold_end(); }
+  void release_end() override { machine_.release_end(); }
+  void note_lost_output() override { machine_.note_lost_output(); }
   void rank_ended(Rank rank, int wait_status) override;
   bool rank_finalized(Rank rank) const override { return machine_.rank_finalized(rank); }
   bool rank_has_left(Rank rank) override { return machine_.rank_has_left(rank); }

@@ -48,6 +48,10 @@ class Engine {
   virtual void rank_continued(Rank rank) = 0;
   // For the last rank, before its end: the ranks have left processes running.
   virtual void note_leftovers(Rank rank) = 0;
+  // See protocol::Machine for these three.
+  virtual void hold_end() = 0;
+  virtual void release_end() = 0;
+  virtual void note_lost_output() = 0;
   virtual void rank_ended(Rank rank, int wait_status) = 0;
   virtual bool rank_finalized(Rank rank) const = 0;
   // Of a rank whose program has ended: whether MPI_Finalize had returned in it.

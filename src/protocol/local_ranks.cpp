@@ -267,6 +267,22 @@ void Machine::follow_last_writes() {
   });
 }
 
+void Machine::hold_end() {
+  LocalWorld& first = worlds_.at(kFirstWorld);
+  if (!std::exchange(first.progress.holds_output, true)) announce_progress(first);
+}
+
+void Machine::release_end() {
+  LocalWorld& first = worlds_.at(kFirstWorld);
+  if (std::exchange(first.progress.holds_output, false)) announce_progress(first);
+}
+
+void Machine::note_lost_output() {
+  LocalWorld& first = worlds_.at(kFirstWorld);
+  if (first.progress.exit_code == 0) first.progress.exit_code = LocalProgress::kOutputLost;
+  announce_progress(first);
+}
+
 bool Machine::has_unannounced_ends(const LocalWorld& world) const {
   return std::ranges::any_of(unannounced_, [&](const PendingEnd& pending) {
     return directory_.world_of(pending.end.rank) == world.progress.world;

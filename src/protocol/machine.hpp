@@ -101,6 +101,11 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void rank_stopped(Rank rank);
   void rank_continued(Rank rank);
   void note_leftovers(Rank rank) { world_of(rank).progress.leftovers = true; }
+  // Before a rank's end. Its last output could be lost with this machine, and nobody would know.
+  // So the machine neither reports its own end nor retires until that output is accounted for.
+  void hold_end();
+  void release_end();
+  void note_lost_output();
   void rank_ended(Rank rank, int wait_status);
   bool rank_finalized(Rank rank) const { return has_reached(rank, &LocalRank::finalized); }
   bool rank_has_left(Rank rank);

@@ -120,9 +120,7 @@ class Agent {
     if (self_ == 0) begin_folder_claim(plan_);
     if (joining_) prepare_to_join(address);
     uplink_.reserve_spool(ranks);
-    report_start("ready", {{"can_spool", uplink_.can_spool()},
-                           {"address", address},
-                           {"remark", attach_to_pbs(plan_, self_)}});
+    report_start("ready", {{"address", address}, {"remark", attach_to_pbs(plan_, self_)}});
   }
 
   void prepare_to_join(const Address& address) {
@@ -267,14 +265,25 @@ class Agent {
     const OutputState state = may_grow  ? OutputState::kOpen
                               : is_held ? OutputState::kHeld
                                         : OutputState::kWhole;
-    if (std::exchange(told_output_, state) != state)
-      uplink_.send("output_state", {{"state", state}});
+    const bool is_news = std::exchange(told_output_, state) != state;
+    // After the look at the backlog, whose last write may have failed. The launcher may never hear
+    // of that from this host.
+    if (uplink_.spool_error() != 0 && !std::exchange(told_loss_, true)) engine_->note_lost_output();
+    if (engine_->has_ranks() || (!is_held && uplink_.writes_all_here()))
+      engine_->release_end(engine_->hold());
+    if (std::exchange(told_hold_, engine_->hold()) < engine_->hold() || is_news)
+      send_output_state();
+  }
+
+  // Once the launcher has this, it can judge by itself if this host falls silent.
+  void send_output_state() {
+    uplink_.send("output_state", {{"state", told_output_}, {"hold", told_hold_}});
   }
 
   void repeat_state() {
     if (!told_to_start_)
       return uplink_.send(start_report_.at(0).get<std::string>(), start_report_.at(1));
-    uplink_.send("output_state", {{"state", told_output_}});
+    send_output_state();
     if (plan_.hosts[self_].is_added() && !joining_) uplink_.send("joined", {{"machine", self_}});
     uplink_.send("added_hosts", {{"added", plan_.added_hosts()}});
     if (!flaw_.is_null()) uplink_.send("flaw", flaw_);
@@ -284,11 +293,6 @@ class Agent {
   }
 
   void stand_in_for_launcher() {
-    // The launcher may never hear of the loss from this host.
-    if (uplink_.is_out_of_room() && !std::exchange(told_loss_, true)) {
-      engine_->fail_ranks();
-      uplink_.say_here("this host is running out of room for output, so the job will fail");
-    }
     const double limit = plan_.limits.run_timeout_s;
     if (!uplink_.attended() && limit > 0 && job_time_ > from_seconds(limit)) {
       engine_->abort_job({{"status", kTimeLimitStatus}, {"reason", time_limit_reason(limit)}});
@@ -366,20 +370,22 @@ class Agent {
     } else if (type == "input_whole") {
       streams_->confirm_end_of_input();
     } else if (type == "signal_ranks") {
-      pass_on_signal(message.at("signal"), message.at("serial"));
+      pass_on_signal(message, signal_serials_);
     } else if (!engine_) {
       called_off_ = called_off_ || type == "abort" || type == "finish" || type == "warn";
     } else if (joining_ && (type == "abort" || type == "finish" || type == "warn")) {
       engine_->put_down("it was ended before it had joined");
     } else if (type == "added") {
       engine_->answer_addition(message);
+    } else if (type == "release_end") {
+      engine_->release_end(message.at("hold"));
     } else if (type == "input") {
       streams_->give_input(message.at("piece"), message.at("text"));
     } else if (type == "abort") {
       hurried_ = true;
       engine_->abort_job(message);
     } else if (type == "warn") {
-      engine_->warn(message, message.at("member"));
+      engine_->warn(message, message.at("member"), !plan_.self);
     } else if (type == "finish") {
       engine_->finish();
     } else if (type == "suspend") {
@@ -391,9 +397,17 @@ class Agent {
   }
 
   // The launcher repeats its latest orders after every break.
-  void pass_on_signal(int signal, std::uint64_t serial) {
-    const bool is_new = std::exchange(signal_serials_[signal], serial) != serial;
+  void pass_on_signal(const Json& order, std::map<int, std::uint64_t>& serials) {
+    const int signal = order.at("signal");
+    const std::uint64_t serial = order.at("serial");
+    const bool is_new = std::exchange(serials[signal], serial) != serial;
     if (is_new && engine_) engine_->signal_ranks(signal);
+  }
+
+  // To a host that has joined the job with a launcher of its own.
+  void on_first_launchers_order(const Json& order) {
+    if (order.at("type") == "warn") return engine_->warn(order, true, true);
+    pass_on_signal(order, first_launchers_serials_);
   }
 
   void on_report(const std::string& type, const Json& message) {
@@ -405,6 +419,7 @@ class Agent {
     }
     if (type == "joined" && std::exchange(joining_, false)) uplink_.send(type, message);
     if (type == "add") pass_on_addition(message);
+    if (type == "pass_on") on_first_launchers_order(message.at("order"));
     if (type == "gone") job_end_.machine_gone(message.at("machine"));
     if (type == "follow" &&
         others_.follow(message.at("leader"), Time(message.at("greeted_at").get<Time::rep>()))) {
@@ -462,6 +477,7 @@ class Agent {
   std::optional<Registration> registration_;
   std::string launcher_trouble_ = "it does not answer";
   std::map<int, std::uint64_t> signal_serials_;
+  std::map<int, std::uint64_t> first_launchers_serials_;
   Json start_report_;
   Json flaw_;
   Json outcome_;
@@ -477,6 +493,7 @@ class Agent {
   bool released_ = false;
   bool told_stopped_ = false;
   bool told_loss_ = false;
+  std::uint64_t told_hold_ = 0;
   OutputState told_output_ = OutputState::kOpen;
 };
 

@@ -63,6 +63,8 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
     if (message.at("pid") == 0) --ranks_left_;
   } else if (type == "children") {
     has_children_ = message.at("any");
+  } else if (type == "end_held") {
+    hold_ = message.at("hold");
   } else if (type == "more_ranks") {
     ranks_left_ += message.at("count").get<std::int64_t>();
   } else if (type == "terminated") {
@@ -153,7 +155,7 @@ void EngineProcess::keep_deadlines() {
   }
   // It may be waiting for another job's folder, and has no rank that could save.
   if (warned_at_ && (has_folder_ || is_ensemble_) && !running_) abort_job(warning_);
-  if (warned_at_ && !is_share_) {
+  if (warned_at_ && warning_ends_job_) {
     if (now - *warned_at_ >= kTimeToSave) abort_job(warning_);
   } else if (const auto since = warned_at_ ? warned_at_ : evicted_at_) {
     // With a checkpoint folder, the engine may have saves to write for ranks that have ended.
@@ -199,10 +201,11 @@ void EngineProcess::finish() {
   if (!kill_at_) kill_at_ = clock_.running() + kGrace;
 }
 
-void EngineProcess::warn(const Json& verdict, bool is_member) {
+void EngineProcess::warn(const Json& verdict, bool is_member, bool ends_job) {
   if (warned_at_ || ended_) return;
   warned_at_ = clock_.running();
   warning_ = verdict;
+  warning_ends_job_ = ends_job;
   resume_to_save(is_member, 0s);
 }
 
@@ -232,7 +235,10 @@ void EngineProcess::suspend(bool suspended) {
 
 void EngineProcess::signal_ranks(int signal) { channel_->send("signal", {{"signal", signal}}); }
 
-void EngineProcess::fail_ranks() { channel_->send("fail"); }
+void EngineProcess::release_end(std::uint64_t hold) {
+  if (hold_ != 0 && hold == hold_)
+    channel_->send("release_end", {{"hold", std::exchange(hold_, 0)}});
+}
 
 void EngineProcess::signal_machine(int signal) const {
   if (ended_) return;

@@ -23,10 +23,10 @@ class EngineProcess {
   void abort_job(const Json& verdict);
   // The job has ended elsewhere, so the machine gets only a moment to end by itself.
   void finish();
-  // The ranks get SIGTERM and time to save their work. The job ends with `verdict` in any case,
-  // unless the launcher has only this share, which is then evicted. A machine that has stopped is
+  // The ranks get SIGTERM and time to save their work. If `ends_job`, the job ends with `verdict`
+  // in any case. Otherwise only this share is evicted. A machine that has stopped is
   // resumed if it is known to be a member still, and otherwise killed.
-  void warn(const Json& verdict, bool is_member);
+  void warn(const Json& verdict, bool is_member, bool ends_job);
   // This host has had SIGTERM. The ranks are sent one unless they have had it too. The machine
   // ends with its ranks, or when their time is up.
   void evict();
@@ -34,8 +34,12 @@ class EngineProcess {
   void answer_addition(const Json& answer) { channel_->send("added", answer); }
   // Kills the machine at once, and gives `why` as its outcome.
   void put_down(const std::string& why);
-  // The ranks run on, but can no longer succeed.
-  void fail_ranks();
+  // The job runs on, but can no longer succeed.
+  void note_lost_output() { channel_->send("output_lost"); }
+  // A rank's end holds back that of its machine, until the rank's output is accounted for. This is
+  // the number of the hold that is in force, or 0.
+  std::uint64_t hold() const { return hold_; }
+  void release_end(std::uint64_t hold);
   // Stops or resumes the machine along with the rest of the job. It runs while its ranks save.
   void suspend(bool suspended);
 
@@ -67,6 +71,7 @@ class EngineProcess {
   bool has_folder_;  // for checkpoints
   bool is_ensemble_;
   std::int64_t ranks_left_;  // an attempt counts as one more, for the sake of its commands
+  std::uint64_t hold_ = 0;
   Fd lifeline_;
   pid_t pid_ = 0;
   std::optional<Channel> channel_;
@@ -86,6 +91,7 @@ class EngineProcess {
   std::optional<Time> warned_at_;
   std::optional<Time> evicted_at_;
   Json warning_;
+  bool warning_ends_job_ = false;
   Json ordered_;
   std::optional<Time> run_by_;  // or be killed
   std::optional<Time> kill_at_;

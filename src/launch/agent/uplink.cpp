@@ -44,7 +44,7 @@ Uplink::Uplink(const Plan& plan, MachineId self, engine::Poller& poller, const R
 }
 
 void Uplink::reserve_spool(std::size_t ranks) {
-  if (!is_local()) spool_.reserve(spool_window_bytes(plan_) + ranks * kBytesPerRank);
+  if (!is_local()) spool_.reserve(2 * (spool_window_bytes(plan_) + ranks * kBytesPerRank));
 }
 
 void Uplink::connect(Fd socket) {
@@ -199,7 +199,8 @@ void Uplink::tick() {
     next_beat_ = now + kBeatInterval;
   }
   // Without room here, what was sent is better kept for a launcher that is only stopped.
-  if (!attended() && (can_spool() || gone_ || !channel_->host_answers())) write_unacknowledged();
+  const bool can_spool = is_local() || spool_.reserved_bytes() >= unacknowledged_bytes_;
+  if (!attended() && (can_spool || gone_ || !channel_->host_answers())) write_unacknowledged();
   while (!backlog_.empty() && can_deliver()) {
     Json kept = backlog_.pop();
     deliver(kept.at(0), std::move(kept.at(1)));

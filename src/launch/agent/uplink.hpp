@@ -27,9 +27,8 @@ class Uplink {
 
   // Sets room aside for all that so many ranks can have printed, and nobody has yet written.
   void reserve_spool(std::size_t ranks);
-  bool can_spool() const { return is_local() || spool_.has_reserve(); }
-  // Whether output may be lost from now on, or has been.
-  bool is_out_of_room() { return spool_.ran_short() || spool_error() != 0; }
+  // Nothing is left to the launcher to write.
+  bool writes_all_here() const { return spooling_ && unacknowledged_.empty(); }
 
   void send(std::string_view type, Json message = Json::object());
   // For "output" and "events".

@@ -26,7 +26,6 @@ class Agents {
     bool hung_up = false;
     bool spool_told = false;
     bool loss_told = false;
-    bool can_spool = true;  // it has reserved room for its last output
     OutputState output = OutputState::kOpen;
     bool ready = false;
     bool joining = false;  // it was added to the running job, and is no member yet

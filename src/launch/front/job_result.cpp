@@ -45,11 +45,11 @@ Strings JobResult::account_for_output(const std::vector<LastWord>& hosts, bool l
       if (host.output != OutputState::kWhole && !is_ensemble_)
         lost_with_output.push_back(host.name);
     } else if (!host.has_ended) {
+      // If it has not said that its ranks have ended, it put their output in a file before it
+      // ended.
       unheard.push_back(host.name);
       if (host.output == OutputState::kHeld && !is_ensemble_) lost_with_output.push_back(host.name);
       if (may_hold_output && leftovers_matter) with_leftovers.push_back(host.name);
-      if (!host.can_spool)
-        doubt_output(host.name + " had no room for it in the working directory or /tmp");
     }
   }
   if (!with_leftovers.empty())

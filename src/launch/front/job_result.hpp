@@ -17,7 +17,6 @@ class JobResult {
     bool has_ended = false;
     bool hung_up = false;  // as it does when it dies
     OutputState output = OutputState::kOpen;
-    bool can_spool = false;
   };
 
   // `machines` is how many of the job's machines this launcher started.

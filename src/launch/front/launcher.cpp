@@ -91,6 +91,7 @@ class Launcher {
     transcript_.tick(read_clock());
     stdin_.tick();
     additions_.tick();
+    other_hosts_.tick(clock_.running());
     if (!started_ && clock_.running() > from_seconds(plan_.limits.start_timeout_s))
       give_up_starting();
     if (const double limit = plan_.limits.run_timeout_s;
@@ -173,8 +174,7 @@ class Launcher {
                        .name = name(agent),
                        .has_ended = agent.ended || plan_.hosts[place].local,
                        .hung_up = agent.hung_up,
-                       .output = agent.output,
-                       .can_spool = agent.can_spool});
+                       .output = agent.output});
     }
     const Strings unheard = result_.account_for_output(hosts, plan_.limits.linger_s > 0);
     if (unheard.empty()) return;
@@ -207,7 +207,6 @@ class Launcher {
     } else if (type == "hello") {
       repeat_orders(agent);
     } else if (type == "ready") {
-      agent.can_spool = message.at("can_spool");
       if (const std::string remark = message.at("remark");
           !remark.empty() && !std::exchange(told_remark_, true)) {
         transcript_.console().say(formatted("on {}: {}", name(agent), remark));
@@ -242,6 +241,8 @@ class Launcher {
       Agents::send(agent, "input_whole");
     } else if (type == "output_state") {
       agent.output = message.at("state");
+      if (message.at("hold") != 0)
+        Agents::send(agent, "release_end", {{"hold", message.at("hold")}});
     }
   }
 
@@ -400,10 +401,10 @@ class Launcher {
       if (!agent.joining && !agent.suspended && !agent.ended && !plan_.hosts[place].local)
         awaited.push_back(id_of(agent));
     }
-    if (started_ && !result_.settled() && clock_.running() < *stop_by_ && !awaited.empty()) {
-      if (clock_.running() >= relay_at_) relay_suspension(awaited);
-      return;
-    }
+    const bool waits =
+        started_ && !result_.settled() && clock_.running() < *stop_by_ && !awaited.empty();
+    if (relay_at_ && (!waits || clock_.running() >= *relay_at_)) relay_suspension(awaited);
+    if (waits) return;
     raise(SIGSTOP);
     resume();
     // Before the agents' reports: a SIGTERM that they had too may have ended the job meanwhile.
@@ -412,12 +413,14 @@ class Launcher {
   }
 
   // By a few hosts, since the first may be as far from them as this one is.
-  void relay_suspension(const std::vector<MachineId>& machines) {
-    relay_at_ = Time::max();
+  void relay_suspension(std::vector<MachineId> machines) {
+    relay_at_.reset();
+    std::ranges::copy(other_hosts_.machines(), std::back_inserter(machines));
+    if (machines.empty() || plan_.self) return;  // a share orders all the others by itself
     std::size_t relays = 0;
     for (auto& [place, agent] : agents_.entries()) {
-      if (agent.suspended && !agent.ended && !result_.is_outlived(key_of(agent)) &&
-          relays++ < kMostRelays)
+      if ((agent.suspended || plan_.hosts[place].local) && !agent.joining && !agent.ended &&
+          !result_.is_outlived(key_of(agent)) && relays++ < kMostRelays)
         Agents::send(agent, "suspend_others", {{"machines", machines}});
     }
   }
@@ -430,6 +433,7 @@ class Launcher {
   void forward(int signal) {
     signal_orders_[signal] = {{"signal", signal}, {"serial", ++signals_forwarded_}};
     agents_.broadcast("signal_ranks", signal_orders_[signal]);
+    other_hosts_.pass_on(signal, "signal_ranks", signal_orders_[signal]);
   }
 
   // SIGTERM is a scheduler's warning, on which ranks may save their work.
@@ -450,6 +454,7 @@ class Launcher {
       result_.foretell(verdict);
       agents_.wake_agents();
       for (auto& [id, agent] : agents_.entries()) warn(agent);
+      other_hosts_.pass_on(signal, "warn", verdict);
     } else if (clock_.running() - *warned_at_ > kSameSignal) {
       end_warning();
     }
@@ -499,7 +504,7 @@ class Launcher {
   int interrupted_by_ = 0;
   std::optional<Time> warned_at_;
   std::optional<Time> stop_by_;  // after Ctrl-Z
-  Time relay_at_{};
+  std::optional<Time> relay_at_;
   std::optional<Time> others_stop_by_;
   std::optional<Time> farewell_at_;
 };

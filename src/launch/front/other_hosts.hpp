@@ -1,5 +1,5 @@
-// The hosts that have joined a job without its launcher, as by `mpiexec --join`. When the
-// launcher's own have all gone, it asks these how the job ends.
+// The hosts that have joined a job without its launcher, as by `mpiexec --join`. It passes its
+// signals on to them, and when its own hosts have all gone, it asks these how the job ends.
 #pragma once
 
 #include <map>
@@ -19,12 +19,23 @@ class OtherHosts {
   bool follow(const std::function<void(MachineId, const Json& outcome)>& ended);
   // Of those that are being followed.
   void stop();
+  std::vector<MachineId> machines();
+  // Gives each of their agents the order for that signal, as soon as its machine answers.
+  void pass_on(int signal, const std::string& type, Json order);
+  void tick(Time now);
 
  private:
+  struct Delivery {
+    Json order;
+    std::optional<Survey> call;
+    Time called_at{};
+  };
+
   struct Other {
     Address address;
     std::optional<Survey> survey;
     bool is_over = false;
+    std::map<int, Delivery> deliveries;  // the latest for each signal
   };
 
   const Plan& plan_;

@@ -127,6 +127,10 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
     orders_.push_back(request);  // from the launcher of another share
     return Json::object();
   }
+  if (type == "pass_on") {
+    agent_.send(type, request);  // see OtherHosts
+    return Json::object();
+  }
   if (type != "stop") return {{"error", "unknown request"}};
   // Through the agent, which ends this machine by force if need be.
   agent_.send("abort", {{"status", 128 + SIGTERM}, {"reason", "ended by tidelock stop"}});

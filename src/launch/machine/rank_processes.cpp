@@ -327,7 +327,7 @@ void RankProcesses::set_ended(Process& process, int wait_status) {
   if (std::ranges::all_of(processes_, has_ended) && has_children()) {
     engine_->note_leftovers(process.rank);
   }
-  engine_->rank_ended(process.rank, failed_ && wait_status == 0 ? W_EXITCODE(1, 0) : wait_status);
+  engine_->rank_ended(process.rank, wait_status);
 }
 
 bool RankProcesses::signal(Rank rank, int signal) {

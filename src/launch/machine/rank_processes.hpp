@@ -61,8 +61,6 @@ class RankProcesses {
   // Dismisses every rank, also those that have yet to start. If `signalled`, those that run have
   // had their SIGTERM from elsewhere. Those that a signal has stopped are resumed, to save.
   void warn(bool signalled);
-  // From now on a rank that exits with 0 counts as having exited with 1.
-  void fail() { failed_ = true; }
   // A rank's own exit status, which its wrapper gave only after the engine had been told a guess.
   const std::optional<protocol::Verdict>& late_exit() const { return late_exit_; }
   // Once the engine has returned: dismisses the ranks that are left, and gives them a moment.
@@ -124,7 +122,6 @@ class RankProcesses {
   bool has_srun_tasks_ = false;
   bool warned_ = false;
   bool is_ensemble_ = false;
-  bool failed_ = false;
   std::optional<protocol::Verdict> late_exit_;
   Fd reports_;
   std::optional<RankStarter> starter_;

@@ -58,6 +58,7 @@ class MachineSupervisor final : public engine::Supervisor {
                if (attempts_) attempts_->rank_moved(rank, pid);
                agent_.send("process", {{"rank", rank}, {"pid", pid}});
                tell_of_children();
+               if (pid == 0) hold_end();
              },
              [this](Rank rank, Halt halt, Time lasted) { events_.rank_halted(rank, halt, lasted); },
              [this](Rank rank, const std::string& why) { cannot_start(rank, why); },
@@ -246,8 +247,16 @@ class MachineSupervisor final : public engine::Supervisor {
     if (type == "warn" && disk_ != nullptr) disk_->hurried = true;
     if (type == "added") desk_->take_result(message);
     if (type == "close_slots") engine_->close_slots();
-    if (type == "fail") ranks_.fail();
+    if (type == "output_lost" && !attempts_) engine_->note_lost_output();
+    if (type == "release_end" && message.at("hold") == holds_) engine_->release_end();
     if (type == "signal") ranks_.signal_all(message.at("signal"));
+  }
+
+  // A launcher on this host cannot be cut from it, and an ensemble's output is in its folder.
+  void hold_end() {
+    if (plan_.hosts[self_].local || attempts_) return;
+    engine_->hold_end();
+    agent_.send("end_held", {{"hold", ++holds_}});
   }
 
   void tell_of_children() {
@@ -266,6 +275,7 @@ class MachineSupervisor final : public engine::Supervisor {
   MachineId self_;
   int lifeline_;
   bool has_children_ = false;
+  std::uint64_t holds_ = 0;
   engine::Poller poller_;  // for the channels, which outlive the engine
   engine::Engine* engine_ = nullptr;
   Channel agent_;

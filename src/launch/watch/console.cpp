@@ -33,7 +33,10 @@ Console::Console(bool label, Spool* spool)
     : label_(label),
       spool_(spool),
       streams_merged_(same_file(STDOUT_FILENO, STDERR_FILENO)),
-      writer_([this](int stream, std::string_view text) { write_piece(stream, text); }) {}
+      writer_([this](int stream, std::string_view text) { write_piece(stream, text); },
+              [this] {
+                if (const int error = spool_ != nullptr ? spool_->sync() : 0) spool_error_ = error;
+              }) {}
 
 void Console::rank_output(Rank rank, int stream, std::string_view text) {
   put(stream, rank, label_ ? formatted("[{}] ", rank) : "", text);

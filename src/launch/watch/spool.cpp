@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 
@@ -12,12 +13,15 @@
 namespace tidelock::launch {
 namespace {
 
-// Some file systems allocate past the limit on a file's size, and then refuse the write.
-bool allocate(const Fd& file, off_t from, off_t bytes) {
+// The ranks' own files come first. Some file systems allocate past the limit on a file's size, and
+// then refuse the write.
+std::size_t room_to_spare(const Fd& file) {
+  constexpr std::size_t kShare = 100;
+  struct statvfs disk {};
+  fstatvfs(file.get(), &disk);
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
-  return static_cast<rlim_t>(from) + bytes <= limit.rlim_cur &&
-         fallocate(file.get(), FALLOC_FL_KEEP_SIZE, from, bytes) == 0;
+  return std::min<std::size_t>(disk.f_bavail / kShare * disk.f_frsize, limit.rlim_cur);
 }
 
 // With a key file, the name is the same in each run, so another user may have made that file.
@@ -44,10 +48,12 @@ Spool::~Spool() {
 void Spool::reserve(std::size_t bytes) {
   for (auto folder = folders_.rbegin(); folder != folders_.rend() && !reserve_; ++folder) {
     Fd file(open(folder->c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0666));
-    if (!file || !allocate(file, 0, 2 * static_cast<off_t>(bytes))) continue;
+    if (!file) continue;
+    const std::size_t taken = std::min(bytes, room_to_spare(file));
+    if (fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(taken)) != 0) continue;
     reserve_ = std::move(file);
     reserve_folder_ = *folder;
-    reserved_bytes_ = static_cast<off_t>(bytes);
+    reserved_bytes_ = taken;
   }
 }
 
@@ -56,9 +62,13 @@ int Spool::write(std::string_view text) {
     const int error = write_in_a_folder(text);
     if (error == 0 || !name_reserve()) return error;
   }
-  used_bytes_ += std::ssize(text);
-  if (!allocate(reserve_, used_bytes_, reserved_bytes_)) ran_short_ = true;
   return write_all(reserve_.get(), text);
+}
+
+int Spool::sync() {
+  const Fd& file = uses_reserve_ ? reserve_ : file_;
+  if (file && fsync(file.get()) != 0 && errno != EINVAL) sync_error_ = errno;
+  return sync_error_;
 }
 
 int Spool::write_in_a_folder(std::string_view text) {
@@ -68,6 +78,7 @@ int Spool::write_in_a_folder(std::string_view text) {
     const int error = file_ ? write_all(file_.get(), text) : errno;
     if (error == 0) return 0;
     if (first_error == 0) first_error = error;
+    sync();
     file_.reset();
     std::rotate(folders_.begin(), folders_.begin() + 1, folders_.end());
   }

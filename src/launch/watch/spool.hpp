@@ -1,9 +1,6 @@
 // The file for output that mpiexec cannot take. A disk that fills up takes no room that was
-// reserved beforehand, so what the ranks have printed by the time that is noticed can still be
-// written.
+// reserved beforehand, so the ranks' last words can still be written.
 #pragma once
-
-#include <atomic>
 
 #include "base/fd.hpp"
 #include "launch/plan/plan.hpp"
@@ -18,16 +15,16 @@ class Spool {
   Spool(const Spool&) = delete;
   Spool& operator=(const Spool&) = delete;
 
-  // Sets twice `bytes` aside, in an unnamed file in one of the folders, if it can.
+  // Sets up to `bytes` aside, in an unnamed file in one of the folders, if it can.
   void reserve(std::size_t bytes);
-  bool has_reserve() const { return reserved_bytes_ > 0; }
-  // Whether the reserve is in use, and has had less than those bytes left.
-  bool ran_short() const { return ran_short_; }
+  std::size_t reserved_bytes() const { return reserved_bytes_; }
 
   // Before the first write. The reserve gets ".more" added.
   void set_name(std::string name) { name_ = std::move(name); }
   // From one thread at a time. Returns 0, or the errno for which the text was lost.
   int write(std::string_view text);
+  // Likewise, for all that was written.
+  int sync();
 
  private:
   int write_in_a_folder(std::string_view text);
@@ -38,10 +35,9 @@ class Spool {
   Fd file_;
   Fd reserve_;
   std::string reserve_folder_;
-  off_t reserved_bytes_ = 0;
-  off_t used_bytes_ = 0;
+  std::size_t reserved_bytes_ = 0;
+  int sync_error_ = 0;
   bool uses_reserve_ = false;
-  std::atomic<bool> ran_short_ = false;
 };
 
 }  // namespace tidelock::launch

@@ -29,7 +29,7 @@ bool Writer::has_thread() try {
 
 void Writer::put(int fd, std::string text) {
   taken_ += text.size();
-  if (!has_thread()) return write(fd, text);
+  if (!has_thread()) return write(fd, text, true);
   const std::lock_guard lock(mutex_);
   queue_.emplace_back(fd, std::move(text));
   changed_.notify_one();
@@ -42,13 +42,15 @@ void Writer::work() {
     if (queue_.empty()) return;
     const auto [fd, text] = std::move(queue_.front());
     queue_.pop_front();
+    const bool is_last = queue_.empty();
     lock.unlock();
-    write(fd, text);
+    write(fd, text, is_last);
   }
 }
 
-void Writer::write(int fd, std::string_view text) {
+void Writer::write(int fd, std::string_view text, bool is_last) {
   write_(fd, text);
+  if (is_last) sync_();
   written_ += text.size();
 }
 

@@ -16,7 +16,10 @@ class Writer {
   using Write = std::function<void(int fd, std::string_view text)>;
 
   // The thread starts with the first text. While the system gives none, put() itself writes.
-  explicit Writer(Write write) : write_(std::move(write)) {}
+  // `sync` follows the last text in the queue, which counts as written only afterwards.
+  explicit Writer(
+      Write write, std::function<void()> sync = [] {})
+      : write_(std::move(write)), sync_(std::move(sync)) {}
   // Waits until all is written.
   ~Writer();
 
@@ -30,9 +33,10 @@ class Writer {
  private:
   bool has_thread();
   void work();
-  void write(int fd, std::string_view text);
+  void write(int fd, std::string_view text, bool is_last);
 
   Write write_;
+  std::function<void()> sync_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::pair<int, std::string>> queue_;

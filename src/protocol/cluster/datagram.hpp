@@ -180,6 +180,8 @@ struct WorldProgress {
   bool worlds_abandoned = false;  // by a machine that has ended without a majority to end them
   MachineSet leftovers;           // whose ranks left processes running; only as long as it must be
   std::optional<OutlivedLosses> outlived;  // by the last survivor that has noticed a failure
+  // Those that would have ended, but for their output. Only as long as it must be.
+  MachineSet ends_held;
 
   friend bool operator==(const WorldProgress&, const WorldProgress&) = default;
 };

@@ -75,6 +75,8 @@ bool ExitJudge::merge(const WorldProgress& other) {
   add_all(progress_.leftovers, other.leftovers);
   progress_.finalized |= other.finalized;
   progress_.ended |= other.ended;
+  add_all(progress_.ends_held, other.ends_held);
+  forget_released_ends();
   progress_.lost_machine = lowest(progress_.lost_machine, other.lost_machine);
   note_outlived(other.outlived);
   note_exit(other.exit_machine, other.exit_code);
@@ -176,8 +178,20 @@ bool ExitJudge::makes_losses_good(const MachineSet& final) const {
 // even if it has also heard the lost machine finalize.
 void ExitJudge::note_ended(const MachineSet& final, const MachineSet& crashed) {
   if (progress_.ended.test_set(self_)) return;
+  forget_released_ends();
   progress_.lost_machine = lost_machine(final, crashed);
   if (progress_.outlived) progress_.outlived->lacks_one = !has_outlived_all(final);
+}
+
+void ExitJudge::note_end_held() {
+  if (!progress_.ended[self_]) add(progress_.ends_held, self_);
+}
+
+void ExitJudge::forget_released_ends() {
+  for_each_machine(std::exchange(progress_.ends_held, {}), [&](MachineId machine) {
+    if (machine < progress_.ended.size() && !progress_.ended[machine])
+      add(progress_.ends_held, machine);
+  });
 }
 
 bool ExitJudge::is_failure(const RankEnd& end) const {
@@ -269,6 +283,7 @@ Verdict ExitJudge::verdict(const MachineSet& final, const MachineSet& crashed) c
 // Ranks that never call MPI_Init count as finalized once they have ended.
 MachineSet ExitJudge::holders_of_output(const MachineSet& final) const {
   MachineSet holders = progress_.leftovers;
+  add_all(holders, progress_.ends_held);
   add_all(holders,
           final & (progress_.initialized ? progress_.ended : progress_.finalized & has_ranks_));
   return holders;
@@ -277,6 +292,10 @@ MachineSet ExitJudge::holders_of_output(const MachineSet& final) const {
 Verdict ExitJudge::exit_verdict() const {
   if (progress_.exit_code == LocalProgress::kSaveUnwritten) {
     return {1, "the last save of a checkpoint could not be written to the checkpoint folder"};
+  }
+  if (progress_.exit_code == LocalProgress::kOutputLost) {
+    return {1, formatted("{} lost output that it could write to no file",
+                         name(progress_.exit_machine))};
   }
   if (progress_.exit_code == kSaveInDoubt) {
     return {1,

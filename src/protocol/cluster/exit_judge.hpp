@@ -42,6 +42,7 @@ class ExitJudge {
   // Only once this machine knows that all have finalized. So whoever can see a connection close
   // because the job is over already knows that this may happen.
   void note_ended(const MachineSet& final, const MachineSet& crashed);
+  void note_end_held();
   void note_worlds_abandoned() { progress_.worlds_abandoned = true; }
 
   // In a program that never calls MPI_Init, a rank that exits has not failed, unless another
@@ -73,6 +74,7 @@ class ExitJudge {
   MachineSet lost_machines(const MachineSet& final) const;
   std::optional<LostMachine> lost_machine(const MachineSet& final, const MachineSet& crashed) const;
   std::optional<Verdict> loss(const MachineSet& final, const MachineSet& crashed) const;
+  void forget_released_ends();
   void note_exit(MachineId machine, std::int32_t code);
   const std::string& name(MachineId machine) const { return directory_.machine(machine).name; }
 

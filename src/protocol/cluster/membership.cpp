@@ -208,6 +208,7 @@ bool Membership::receive_amendment(MachineId from, Bytes amendment, Time now) {
 void Membership::tick(Time now) {
   if (parts_->termination.is_running()) {
     parts_->gossip.wish_to_retire(parts_->is_retiring && !parts_->later.has_ranks_running_here() &&
+                                  !parts_->termination.holds_output() &&
                                   !parts_->gossip.wishes().extend_job());
     parts_->gossip.tick(now);
     parts_->later.tick(now);

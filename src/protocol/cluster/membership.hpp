@@ -42,6 +42,7 @@ struct RankEnd {
 // default.
 struct LocalProgress {
   static constexpr std::int32_t kSaveUnwritten = -1;  // in place of an exit code
+  static constexpr std::int32_t kOutputLost = -3;     // likewise
 
   bool initialized = false;     // some rank has called MPI_Init
   bool tolerant = false;        // some rank has set an error handler
@@ -56,6 +57,7 @@ struct LocalProgress {
   bool leftovers = false;          // the ranks have ended, and left processes running
   bool writes_last_saves = false;  // to the checkpoint folder, since the job is about to end
   AttemptProgress attempt;
+  bool holds_output = false;  // see Machine::hold_end(); this one comes and goes
 };
 
 struct Verdict {

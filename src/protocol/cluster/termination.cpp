@@ -206,7 +206,7 @@ void Termination::follow_progress(Time now) {
   if (later_.are_abandoned()) judge_.note_worlds_abandoned();
   const bool goes_on = later_.keep_job_going();
   if (all_finalized() && judge_.local().all_ended && !goes_on)
-    judge_.note_ended(final, roster_.crashed());
+    holds_output() ? judge_.note_end_held() : judge_.note_ended(final, roster_.crashed());
   follow_last_saves();
   share_progress();
   if (goes_on) return exit_.reset();

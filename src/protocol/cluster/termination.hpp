@@ -32,6 +32,7 @@ class Termination {
     return !verdict_ && !gossip_.is_expelled() && (!farewell_ || farewell_->notice().aborted);
   }
   bool is_running() const { return is_watching() && !farewell_; }
+  bool holds_output() const { return judge_.local().holds_output; }
 
   void receive(MachineId from, const Datagram& datagram, Time now);
   void grow(std::size_t machines);
