@@ -48,6 +48,8 @@ Variables variables_for(const Plan& plan, const Program& program, bool local) {
     const auto step = variables.find("SLURM_STEP_ID");
     variables[mpi::port::kStepVariable] =
         variables["SLURM_JOB_ID"] + "." + (step != variables.end() ? step->second : "");
+  } else {
+    variables[mpi::port::kStepVariable] = "none";
   }
   for (const std::string& setting : program.environment) assign(variables, setting);
   std::error_code error;

@@ -92,7 +92,9 @@ void note_once(bool& noted, wire::Milestone milestone) {
 }  // namespace
 
 void attach() {
-  const bool is_rank = std::getenv(wire::kRankVariable) != nullptr && !was_submitted_by_rank();
+  // A rank's own script may set a job's id too.
+  const bool is_other_job = was_submitted_by_rank() && !variable("SLURMD_NODENAME").empty();
+  const bool is_rank = std::getenv(wire::kRankVariable) != nullptr && !is_other_job;
   channel.launched = is_rank || start_without_mpiexec();
   channel.rank = number_in(wire::kRankVariable);
   take_descriptors();

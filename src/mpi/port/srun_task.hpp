@@ -17,7 +17,7 @@ inline constexpr const char* kSrunOptionsVariable = "TIDELOCK_SRUN_OPTIONS";
 // Whether srun offers its PMI-2 service to this process, for a step that has several tasks or has
 // options.
 bool is_offered_pmi();
-// A rank has its Slurm step in this, as JOB.STEP. What it starts is no task of that step.
+// A rank has its Slurm step in this, as JOB.STEP or "none". What it starts is no task of that step.
 inline constexpr const char* kStepVariable = "TIDELOCK_SLURM_STEP";
 bool was_started_by_rank();
 // sbatch passes a rank's variables on to the Slurm job that it submits, where they mean nothing.
