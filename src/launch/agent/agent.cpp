@@ -289,6 +289,7 @@ class Agent {
     if (!flaw_.is_null()) uplink_.send("flaw", flaw_);
     if (!outcome_.is_null()) return uplink_.send("done", {{"outcome", outcome_}});
     uplink_.send("stopped", {{"stopped", told_stopped_}});
+    uplink_.send("following", {{"following", told_following_}});
     if (streams_) streams_->ask_for_input();
   }
 
@@ -310,17 +311,20 @@ class Agent {
 
   void suspend_with_launcher(bool suspended) {
     if (std::exchange(launcher_suspended_, suspended) == suspended) return;
+    suspended_at_ = clock_.running();
     uplink_.expect_silence(suspended);
     suspended ? others_.suspend() : others_.resume();
     engine_->suspend(suspended);
   }
 
-  // Calls are refused by a firewall, or because the launcher is dead. In that case the machines
-  // that saw it hang up run already. Doubling distances spread the news in a few steps.
+  // The order to resume may not get through. Doubling distances spread the news in a few steps.
   void resume_with_others() {
-    if (!launcher_suspended_ || !uplink_.is_refused()) {
+    const bool is_cut = uplink_.is_cut() && clock_.running() - suspended_at_ > kTimeToSuspend;
+    if (!launcher_suspended_ || !(is_cut || uplink_.is_refused())) {
       awake_.reset();
-    } else if (!awake_) {
+    } else if (!awake_ || (awake_->complete() && awake_->answered() == 0 &&
+                           clock_.running() >= ask_again_at_)) {
+      ask_again_at_ = clock_.running() + kBeatInterval;
       const std::vector<Callee> all = callees_of(plan_.job_id(), plan_.hosts);
       std::vector<Callee> asked;
       for (std::size_t step = 1; step < all.size(); step *= 2)
@@ -328,12 +332,15 @@ class Agent {
       awake_.emplace(poller_, plan_.key, asked).ask("machine");
     }
     const bool others_run = awake_ && awake_->answered() > 0;
+    if (others_run && !uplink_.is_refused()) return suspend_with_launcher(false);
+    // Calls are refused by a firewall, or because the launcher is dead. In that case the machines
+    // that saw it hang up run already.
     if (launcher_suspended_ && engine_->suspended() == others_run) engine_->suspend(!others_run);
   }
 
-  // Another share's launcher has suspended the job, and this one's runs on.
+  // Another host's launcher has suspended the job, and this one's runs on.
   void tell_of_following() {
-    const bool following = plan_.self && engine_->suspended() && !launcher_suspended_;
+    const bool following = engine_->suspended() && !launcher_suspended_;
     if (std::exchange(told_following_, following) != following) {
       uplink_.send("following", {{"following", following}});
     }
@@ -482,6 +489,8 @@ class Agent {
   Json flaw_;
   Json outcome_;
   Time job_time_{};  // less suspensions
+  Time suspended_at_{};
+  Time ask_again_at_{};
   bool launcher_suspended_ = false;
   bool told_following_ = false;
   bool child_changed_ = false;

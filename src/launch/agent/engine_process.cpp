@@ -206,6 +206,7 @@ void EngineProcess::warn(const Json& verdict, bool is_member, bool ends_job) {
   warned_at_ = clock_.running();
   warning_ = verdict;
   warning_ends_job_ = ends_job;
+  if (ends_job) channel_->send("job_ending");
   resume_to_save(is_member, 0s);
 }
 

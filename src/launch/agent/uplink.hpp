@@ -51,6 +51,7 @@ class Uplink {
   // A launcher on this host is worth waiting for however long it is silent: it is only stopped.
   bool may_answer() const { return attended() || launcher_stopped(); }
   bool is_on_hold() const { return channel_->is_on_hold(); }
+  bool is_cut() const { return !is_local() && !channel_->host_answers(); }
   bool is_refused() const { return refused_since_ && !is_on_hold(); }
   // Writes here what the launcher has not acknowledged, and the outcome if this machine tells it.
   void conclude_alone(const Json& outcome);

@@ -31,6 +31,7 @@ class Agents {
     bool joining = false;  // it was added to the running job, and is no member yet
     bool stopped = false;
     bool suspended = false;  // it has confirmed the latest Ctrl-Z
+    bool following = false;  // another launcher has suspended it
     bool ended = false;
   };
 

@@ -101,9 +101,10 @@ Json JobResult::get() const {
 Json JobResult::own_account() const {
   if (const Json* best = verdict()) return *best;
   if (expelled_ && (imposed_ || ended_ == machines_)) return *expelled_;
-  const char* reason = ended_ < machines_ ? "the job ended while mpiexec had no contact with it"
-                       : machines_ == 1   ? "this machine was lost, with all its ranks"
-                                          : "every machine crashed, so all ranks were lost";
+  const char* reason = ended_ < machines_ || !has_contact_
+                           ? "the job ended while mpiexec had no contact with it"
+                       : machines_ == 1 ? "this machine was lost, with all its ranks"
+                                        : "every machine crashed, so all ranks were lost";
   return {{"status", 1}, {"reason", reason}};
 }
 

@@ -34,6 +34,8 @@ class JobResult {
   // Others have gone on without that machine, so its giving up on them says nothing of the job.
   void outlived(const std::string& host);
   bool is_outlived(const std::string& host) const { return outlived_.contains(host); }
+  // With the hosts that have joined by themselves, when the launcher has no others.
+  void note_contact(bool has_contact) { has_contact_ = has_contact; }
   // The launcher ends the job itself. The first such verdict stands.
   void impose(int status, const std::string& reason);
   // The same, but the job is left to end by itself.
@@ -56,6 +58,7 @@ class JobResult {
 
   std::size_t machines_;
   bool is_ensemble_;
+  bool has_contact_ = true;
   std::size_t ended_ = 0;
   std::optional<Json> majority_;
   std::vector<std::pair<std::string, Json>> minorities_;  // in order of arrival

@@ -24,8 +24,6 @@ using Entry = Agents::Entry;
 
 // How long the rest may take once the result is known. Agents use force sooner than this.
 constexpr Time kFarewell = 6s;
-// How long Ctrl-Z waits for a host whose connection was reset to call again.
-constexpr Time kTimeToSuspend = 3 * kBeatInterval;
 constexpr std::size_t kMostRelays = 3;
 
 class Launcher {
@@ -84,7 +82,10 @@ class Launcher {
     const Time before = clock_.running();
     const bool ready = poller_.wait(transcript_.console().idle() ? 50ms : 2ms);
     clock_.advance();
-    if (following_) followed_for_ += clock_.running() - before;
+    const auto follows = [&](auto& one) {
+      return one.following && !one.ended && !agents_.silent(one);
+    };
+    if (count(follows) > 0) followed_for_ += clock_.running() - before;
     if (ready) poller_.dispatch();
     const std::uint64_t written = transcript_.console().writer().written();
     agents_.tick(transcript_.console().error() == EPIPE ? 0 : written);
@@ -136,20 +137,36 @@ class Launcher {
     if (goes_on_elsewhere()) return false;
     if (result_.has_verdict() || agents_.srun_has_ended()) return true;
     // The job may be suspended, or this host cut off. Only closed ports prove that it has ended.
-    if (!std::exchange(told_no_contact_, true)) {
-      transcript_.console().say(formatted(
-          "no host of the job answers; still waiting. If it runs on, its output goes to {}",
-          plan_.spool_name("HOST")));
-    }
+    tell_of_silence();
     return job_end_.job_has_ended(clock_.running());
+  }
+
+  void tell_of_silence() {
+    if (std::exchange(told_no_contact_, true)) return;
+    transcript_.console().say(
+        formatted("no host of the job answers; still waiting. If it runs on, its output goes to {}",
+                  plan_.spool_name("HOST")));
   }
 
   bool goes_on_elsewhere() {
     if (plan_.self || result_.has_majority()) return false;
-    const bool any_runs = other_hosts_.follow([this](MachineId machine, const Json& outcome) {
-      result_.expect_another();
-      note_outcome(machine, outcome);
-    });
+    using Sign = OtherHosts::Sign;
+    Sign best = Sign::kOver;
+    const std::vector<MachineId> machines = other_hosts_.machines();
+    for (const MachineId machine : machines) {
+      if (result_.is_outlived(std::to_string(machine))) continue;
+      const auto ended = [&](const Json& outcome) {
+        result_.expect_another();
+        note_outcome(machine, outcome);
+      };
+      best = std::max(best, other_hosts_.follow(machine, clock_.running(), ended));
+    }
+    const bool awaits_silent =
+        best == Sign::kSilent && !result_.has_verdict() && !result_.imposed();
+    if (best != Sign::kOver) result_.note_contact(best == Sign::kRuns);
+    if (awaits_silent) tell_of_silence();
+    const bool any_runs =
+        best == Sign::kRuns || awaits_silent || other_hosts_.machines() != machines;
     if (!result_.imposed()) return any_runs;
     if (!others_stop_by_) {
       others_stop_by_ = clock_.running() + kFarewell;
@@ -222,7 +239,7 @@ class Launcher {
       end_job(message.at("status"),
               (own ? "on " + name(agent) + ": " : "") + message.at("reason").get<std::string>());
     } else if (type == "added_hosts") {
-      other_hosts_.learn(message.at("added"));
+      if (other_hosts_.learn(message.at("added")) && registration_) write_note();
     } else if (type == "flaw") {
       result_.note_flaw(message);
     } else if (type == "done") {
@@ -233,7 +250,7 @@ class Launcher {
     } else if (type == "suspended") {
       agent.suspended = true;
     } else if (type == "following") {
-      following_ = message.at("following");
+      agent.following = message.at("following");
     } else if (type == "input_wanted") {
       stdin_.want(message.at("piece"));
     } else if (type == "input_closed") {
@@ -248,7 +265,8 @@ class Launcher {
 
   void note_losses(const Json& records) {
     for (const Json& record : records) {
-      if (record.at("event") == "machine_expelled" || record.at("event") == "machine_crashed") {
+      if (record.at("event") == "machine_expelled" || record.at("event") == "machine_crashed" ||
+          record.at("event") == "machine_retired") {
         result_.outlived(to_text(record.at("machine")));
       }
     }
@@ -292,7 +310,9 @@ class Launcher {
 
   void write_note() {
     const bool runs_here = std::ranges::all_of(plan_.hosts, &Host::local) || plan_.self;
-    registration_ = std::make_unique<Registration>(plan_, runs_here, true);
+    Plan whole = plan_;
+    if (!plan_.self) std::ranges::copy(other_hosts_.hosts(), std::back_inserter(whole.hosts));
+    registration_ = std::make_unique<Registration>(whole, runs_here, true);
   }
 
   void on_joined(Entry& agent, MachineId id) {
@@ -497,7 +517,6 @@ class Launcher {
   std::map<int, Json> signal_orders_;  // the latest for each signal
   std::uint64_t signals_forwarded_ = 0;
   Time followed_for_{};
-  bool following_ = false;  // another share's launcher has suspended the job
   bool started_ = false;
   bool told_remark_ = false;  // most hosts would make the same
   bool told_no_contact_ = false;

@@ -6,27 +6,44 @@
 
 namespace tidelock::launch {
 
-void OtherHosts::learn(const Json& added) {
-  for (const Host& host : added.get<std::vector<Host>>())
-    others_[host.added_as].address = host.address;
+bool OtherHosts::learn(const Json& added) {
+  const std::size_t before = machines().size();
+  for (const Host& host : added.get<std::vector<Host>>()) others_[host.added_as].host = host;
+  return machines().size() > before;
 }
 
-bool OtherHosts::follow(const std::function<void(MachineId, const Json&)>& ended) {
-  for (const MachineId machine : machines()) {
-    Other& other = others_.at(machine);
-    if (other.is_over) continue;
-    if (!other.survey) {
-      const Callee callee{other.address, plan_.job_id(), machine};
-      other.survey.emplace(poller_, plan_.key, std::vector{callee}).ask("await_end");
-    }
-    const Survey::Respondent& respondent = other.survey->respondents().front();
-    other.is_over = !respondent.failure.empty();
-    for (const Json& answer : respondent.answers) {
-      if (answer.contains("added")) learn(answer.at("added"));
-      if (other.is_over && answer.contains("outcome")) ended(machine, answer.at("outcome"));
-    }
+std::vector<Host> OtherHosts::hosts() {
+  std::vector<Host> all;
+  for (const MachineId machine : machines()) all.push_back(others_.at(machine).host);
+  return all;
+}
+
+// A connection also breaks in a cut. Only a closed port proves that a machine has ended.
+OtherHosts::Sign OtherHosts::follow(MachineId machine, Time now,
+                                    const std::function<void(const Json&)>& ended) {
+  Other& other = others_.at(machine);
+  if (other.sign == Sign::kOver) return other.sign;
+  if (!other.survey) {
+    if (now < other.call_at) return other.sign;
+    other.survey.emplace(poller_, plan_.key, callees_of(plan_.job_id(), {other.host}))
+        .ask("await_end");
   }
-  return std::ranges::any_of(others_, [](const auto& entry) { return !entry.second.is_over; });
+  const Survey::Respondent& respondent = other.survey->respondents().front();
+  if (!respondent.answers.empty()) other.sign = Sign::kRuns;
+  const bool has_failed = !respondent.failure.empty();
+  if (has_failed && respondent.answers.empty())
+    other.sign = respondent.refused() ? Sign::kOver : Sign::kSilent;
+  for (const Json& answer : respondent.answers) {
+    if (answer.contains("added")) learn(answer.at("added"));
+    if (!has_failed || !answer.contains("outcome")) continue;
+    other.sign = Sign::kOver;
+    ended(answer.at("outcome"));
+  }
+  if (has_failed) {
+    other.survey.reset();
+    if (other.sign == Sign::kSilent) other.call_at = now + kBeatInterval;
+  }
+  return other.sign;
 }
 
 std::vector<MachineId> OtherHosts::machines() {
@@ -57,8 +74,8 @@ void OtherHosts::tick(Time now) {
       auto& [order, call, called_at] = delivery;
       if (call && now - called_at < (call->complete() ? kBeatInterval : kSilentAfter)) continue;
       called_at = now;
-      const Callee callee{other.address, plan_.job_id(), machine};
-      call.emplace(poller_, plan_.key, std::vector{callee}).ask("pass_on", {{"order", order}});
+      call.emplace(poller_, plan_.key, callees_of(plan_.job_id(), {other.host}))
+          .ask("pass_on", {{"order", order}});
     }
   }
 }

@@ -10,13 +10,15 @@ namespace tidelock::launch {
 
 class OtherHosts {
  public:
+  enum class Sign : std::uint8_t { kOver, kSilent, kRuns };
+
   OtherHosts(const Plan& plan, engine::Poller& poller) : plan_(plan), poller_(poller) {}
 
-  // Takes a list of the hosts that were ever added.
-  void learn(const Json& added);
-  // To be called often. Passes on the outcome of each that has ended. Returns whether any still
-  // runs.
-  bool follow(const std::function<void(MachineId, const Json& outcome)>& ended);
+  // Takes a list of the hosts that were ever added. Returns whether any is news.
+  bool learn(const Json& added);
+  std::vector<Host> hosts();
+  // To be called often. Passes on the machine's outcome once it has ended.
+  Sign follow(MachineId machine, Time now, const std::function<void(const Json& outcome)>& ended);
   // Of those that are being followed.
   void stop();
   std::vector<MachineId> machines();
@@ -32,9 +34,10 @@ class OtherHosts {
   };
 
   struct Other {
-    Address address;
+    Host host;
     std::optional<Survey> survey;
-    bool is_over = false;
+    Time call_at{};
+    Sign sign = Sign::kRuns;
     std::map<int, Delivery> deliveries;  // the latest for each signal
   };
 

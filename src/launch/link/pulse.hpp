@@ -8,6 +8,8 @@ namespace tidelock::launch {
 
 inline constexpr Time kBeatInterval = 1s;
 inline constexpr Time kSilentAfter = 10s;
+// How long Ctrl-Z waits for a host whose connection was reset to call again.
+inline constexpr Time kTimeToSuspend = 3 * kBeatInterval;
 
 // How long ranks may go on after SIGTERM, to save their work. Slurm's SIGKILL follows after 30 s.
 inline constexpr Time kTimeToSave = 25s;

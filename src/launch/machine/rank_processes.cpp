@@ -152,9 +152,13 @@ void RankProcesses::on_child(pid_t pid, int wait_status, std::optional<ProcessMa
   read_reports();
   const auto found = by_child_.find(pid);
   if (found == by_child_.end()) {  // an adopted orphan, or an attempt's command
-    if (WIFEXITED(wait_status) || WIFSIGNALED(wait_status))
-      handlers_.other_child_ended(pid, wait_status, mark);
-    return;
+    if (!WIFEXITED(wait_status) && !WIFSIGNALED(wait_status)) return;
+    for (auto& [rank, process] : processes_) {
+      if (process.inner != pid || !process.unwrapped_at) continue;
+      forget_inner(process);
+      process.wait_status = wait_status;
+    }
+    return handlers_.other_child_ended(pid, wait_status, mark);
   }
   Process& process = *found->second;
   if (WIFSTOPPED(wait_status) || WIFCONTINUED(wait_status)) {
@@ -288,7 +292,8 @@ void RankProcesses::tick(Time now) {
     if (process.unwrapped_at &&
         (!process.inner_running ||
          (!warned_ && clock_.running() - *process.unwrapped_at > kWarningGrace))) {
-      conclude(process, W_EXITCODE(0, SIGTERM));
+      const bool is_own = job_is_ending_ && process.wait_status && !is_ensemble_;
+      conclude(process, is_own ? *process.wait_status : W_EXITCODE(0, SIGTERM));
     }
     const Time halted_for = clock_.running() - process.halted_at;
     if (process.halt != Halt::kNone && !process.ended && halted_for >= kTellHaltAfter &&

@@ -61,6 +61,9 @@ class RankProcesses {
   // Dismisses every rank, also those that have yet to start. If `signalled`, those that run have
   // had their SIGTERM from elsewhere. Those that a signal has stopped are resumed, to save.
   void warn(bool signalled);
+  // SIGTERM is ending the whole job, and gives it its status. So the death of a rank's script tells
+  // nothing more, and a program that outlives the script ends with its own status.
+  void note_job_ending() { job_is_ending_ = true; }
   // A rank's own exit status, which its wrapper gave only after the engine had been told a guess.
   const std::optional<protocol::Verdict>& late_exit() const { return late_exit_; }
   // Once the engine has returned: dismisses the ranks that are left, and gives them a moment.
@@ -121,6 +124,7 @@ class RankProcesses {
   std::optional<DescriptorServer> descriptor_server_;
   bool has_srun_tasks_ = false;
   bool warned_ = false;
+  bool job_is_ending_ = false;
   bool is_ensemble_ = false;
   std::optional<protocol::Verdict> late_exit_;
   Fd reports_;

@@ -245,6 +245,7 @@ class MachineSupervisor final : public engine::Supervisor {
     if (attempts_ && type == "warn") attempts_->close();
     if (type == "warn") ranks_.warn(message.at("signalled"));
     if (type == "warn" && disk_ != nullptr) disk_->hurried = true;
+    if (type == "job_ending") ranks_.note_job_ending();
     if (type == "added") desk_->take_result(message);
     if (type == "close_slots") engine_->close_slots();
     if (type == "output_lost" && !attempts_) engine_->note_lost_output();
