@@ -40,18 +40,36 @@ void AttemptChecker::started(const Node& node, const protocol::AttemptStart& sta
   for (const SlotRun& run : start.slots) machines.insert(run.machine);
   const std::string text = fmt::format("attempt {}/{} starts on {}", start.id.member,
                                        start.id.number, fmt::join(machines, " "));
-  if (!simulation_.later.check_agreed(node, text)) return;
-  AttemptStory& its = story(start.id);
-  its = {its.script, its.failing_step, its.times_out, machines};
+  if (simulation_.later.check_agreed(node, text)) {
+    AttemptStory& its = story(start.id);
+    its = {its.script, its.failing_step, its.times_out, machines};
+  }
+  if (machines.contains(node.id)) running_on_[node.id].insert(start.id);
+  note_silences(node.id);
 }
 
-void AttemptChecker::machine_is_final(MachineId machine) {
-  final_at_.try_emplace(machine, simulation_.scheduler.now());
+void AttemptChecker::machine_changed(MachineId observer, MachineId machine,
+                                     protocol::MachineState state) {
+  if (!simulation_.plan.ensemble) return;
+  if (is_final(state)) final_at_.try_emplace(machine, simulation_.scheduler.now());
+  if (is_parted(state)) once_closed.insert(machine);
+  missed_by_[observer].erase(machine);
+  if (state != protocol::MachineState::kLive) missed_by_[observer].insert(machine);
+  note_silences(observer);
+}
+
+void AttemptChecker::note_silences(MachineId observer) {
+  for (const AttemptId id : running_on_[observer]) {
+    AttemptStory& its = stories_.at(id);
+    for (const MachineId missed : missed_by_[observer])
+      its.met_silence |= its.machines.contains(missed);
+  }
 }
 
 void AttemptChecker::ended(const Node& node, AttemptId id, const protocol::AttemptResult& result) {
   constexpr std::array kNames{"done",    "check", "program", "prepare", "killed",
                               "stalled", "slow",  "machine", "drained", "stopped"};
+  running_on_[node.id].erase(id);
   const char* name = kNames.at(static_cast<std::size_t>(result.cause));
   if (!simulation_.later.check_agreed(node, fmt::format("attempt {}/{} ends with {}: {}", id.member,
                                                         id.number, name, result.reason)))
@@ -59,6 +77,32 @@ void AttemptChecker::ended(const Node& node, AttemptId id, const protocol::Attem
   simulation_.statistics.count(fmt::format("attempts that ended with {}", name));
   require(!result.prepared || story(id).prepared, "an attempt passes for prepared");
   check_cause(story(id), result.cause);
+  check_suspect(story(id), result);
+}
+
+void AttemptChecker::check_suspect(const AttemptStory& story,
+                                   const protocol::AttemptResult& result) const {
+  const bool may_be_bad_host =
+      result.cause != AttemptCause::kNone && result.cause <= AttemptCause::kStalled;
+  if (result.suspect) {
+    require(may_be_bad_host && story.machines.contains(*result.suspect),
+            "m{} is suspected for no reason", *result.suspect);
+    const bool is_commands =
+        result.cause == AttemptCause::kPrepare || result.cause == AttemptCause::kCheck;
+    return require(!is_commands || result.suspect == *story.machines.begin(),
+                   "m{} is suspected for a command that it did not run", *result.suspect);
+  }
+  // Whichever machine it failed on, these others would have had room.
+  const auto leaves_room = [&](MachineId suspect) {
+    std::uint32_t slots = 0;
+    for (MachineId other = 0; other < simulation_.plan.job.machines.size(); ++other) {
+      if (other != suspect && !once_closed.contains(other))
+        slots += simulation_.nodes[other].directory().machine(other).slots;
+    }
+    return slots >= simulation_.plan.ensemble->ranks;
+  };
+  require(!may_be_bad_host || !std::ranges::all_of(story.machines, leaves_room),
+          "a failure names no machine, though others have room");
 }
 
 // No fault of a machine may be charged to the model, and no cause be made up.
@@ -74,12 +118,12 @@ void AttemptChecker::check_cause(const AttemptStory& story, AttemptCause cause) 
             "a member is done that was cut short, or not checked");
   }
   require(cause != AttemptCause::kStalled || story.times_out, "an attempt passes for stalled");
+  const bool would_fail = story.fated_cause() != AttemptCause::kNone || story.times_out;
   const Time hold_limit = simulation_.plan.job.hold_limit;
   const bool silence_costs_locks =
       hold_limit != 0s && hold_limit < simulation_.plan.job.expel_after;
-  require(cause != AttemptCause::kMachine || (silence_costs_locks && on_any([this](MachineId id) {
-                                                return once_silent.contains(id);
-                                              })) ||
+  require(cause != AttemptCause::kMachine ||
+              (silence_costs_locks && story.met_silence && would_fail) ||
               on_any([this](MachineId id) { return final_at_.contains(id); }),
           "an attempt passes for having lost a machine");
   if (cause == AttemptCause::kMachine && simulation_.plan.faults.size() == 1 &&

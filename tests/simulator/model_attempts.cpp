@@ -31,7 +31,14 @@ void ModelAttempts::begin_attempt(WorldId world) {
       simulation_.scheduler.now() + simulation_.random.between(0s, story.script.lasts + 200ms);
 }
 
+void ModelAttempts::note_drains() {
+  for (MachineId id = 0; id < node_.directory().machines(); ++id) {
+    if (node_.machine().health(id).draining) simulation_.attempts.once_closed.insert(id);
+  }
+}
+
 void ModelAttempts::tick() {
+  note_drains();
   protocol::Machine& machine = node_.machine();
   for (const auto& [world, running] : running_) {
     if (machine.health(node_.id).draining) machine.stop_attempt(world, AttemptCause::kDrained, "");
@@ -81,11 +88,14 @@ void ModelAttempts::warn_attempt(WorldId world, AttemptCause /*cause*/) {
 void ModelAttempts::started(const protocol::AttemptStart& start) {
   simulation_.attempts.started(node_, start);
   real_.started(start);
+  recorder_.moves.started(start);
 }
 
 void ModelAttempts::ended(protocol::AttemptId id, const protocol::AttemptResult& result) {
+  note_drains();
   simulation_.attempts.ended(node_, id, result);
   real_.ended(id, result);
+  recorder_.moves.ended(id.member, real_.history().members[id.member], result);
 }
 
 void ModelAttempts::set_leading(bool leading) {

@@ -34,6 +34,8 @@ class ModelAttempts final : public protocol::AttemptHost, protocol::AttemptSched
   std::vector<protocol::AttemptStart> next(const Offers& offers) override;
   std::optional<Ending> ending(const Offers& offers) override;
 
+  void note_drains();
+
   struct Running {
     Time out_of_time_at = kForever;
     bool is_killed = false;

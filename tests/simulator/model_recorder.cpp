@@ -7,36 +7,6 @@ namespace tidelock::simulator {
 using namespace protocol::ensemble;
 using protocol::MachineOffer;
 
-namespace {
-
-constexpr Budgets kBudgets{.restarts = 3, .retries = 1};
-
-// From its attempts alone.
-MemberState state_by_the_rules(const Member& member) {
-  std::map<Ending, std::uint32_t> count;
-  for (const Attempt& attempt : member.attempts) count[attempt.ending] += attempt.excused ? 0 : 1;
-  require(std::ranges::count(member.attempts, true, &Attempt::excused) <= 1,
-          "a member is excused twice");
-  using enum Ending;
-  if (count[kDone] > 0) return MemberState::kDone;
-  if (count[kRunning] > 0) return MemberState::kRunning;
-  const bool is_over =
-      count[kMachine] + count[kKilled] + count[kStalled] + count[kSlow] > kBudgets.restarts ||
-      count[kPrepare] + count[kProgram] + count[kCheck] > kBudgets.retries;
-  return is_over ? MemberState::kFailed : MemberState::kWaiting;
-}
-
-bool may_wait_for_other_machines(const Member& member) {
-  using enum Ending;
-  const auto is_suspect = [](const Attempt& each) {
-    return std::set{kKilled, kStalled, kPrepare, kProgram, kCheck}.contains(each.ending);
-  };
-  return std::ranges::any_of(member.attempts, &Attempt::excused) ||
-         std::ranges::count_if(member.attempts, is_suspect) > 1;
-}
-
-}  // namespace
-
 History first_history(const EnsembleScript& script) {
   History history{.model = {.ranks = script.ranks}};
   std::vector<std::string> names;
@@ -90,29 +60,35 @@ void ModelRecorder::write() {
 
 void ModelRecorder::check_starts(const History& known, const std::vector<MachineOffer>& offers,
                                  const std::vector<protocol::AttemptStart>& starts) const {
-  std::size_t free = 0;
-  std::size_t slots = 0;
+  std::vector<std::uint32_t> free(offers.size());
   for (const MachineOffer& offer : offers) {
-    slots += offer.state == MachineOffer::State::kGone ? 0 : offer.slots;
     if (offer.state == MachineOffer::State::kAway || offer.state == MachineOffer::State::kGone)
       continue;
-    for (const SlotRun& run : offer.free) free += run.count;
+    for (const SlotRun& run : offer.free) free[run.machine] += run.count;
   }
-  const std::size_t room = has_trouble_ ? 0 : free / known.model.ranks;
-  std::vector<protocol::AttemptId> due;
+  auto next = starts.begin();
   int passed_over = 0;
-  for (std::uint32_t index = 0; index < known.members.size() && due.size() < room; ++index) {
+  for (std::uint32_t index = 0; index < known.members.size() && !has_trouble_; ++index) {
     const Member& member = known.members[index];
-    const bool starts_now = due.size() < starts.size() && starts[due.size()].id.member == index;
-    const bool is_passed_over =
-        !starts_now && (free < slots || !due.empty()) && may_wait_for_other_machines(member);
     if (state_by_the_rules(member) != MemberState::kWaiting) continue;
-    if (is_passed_over && ++passed_over == 16) break;
-    if (!is_passed_over)
-      due.push_back({index, static_cast<std::uint32_t>(member.attempts.size() + 1)});
+    const std::set<MachineId> forbidden = moves.forbidden(index, known.model.ranks, offers);
+    std::uint32_t room = 0;
+    for (MachineId id = 0; id < free.size(); ++id) room += forbidden.contains(id) ? 0 : free[id];
+    if (room < known.model.ranks) {
+      if (++passed_over == 16) break;
+      continue;
+    }
+    const protocol::AttemptId due{index, static_cast<std::uint32_t>(member.attempts.size() + 1)};
+    require(next != starts.end() && next->id == due,
+            "m{} does not start the first members that wait and fit", node_.id);
+    for (const SlotRun& run : next++->slots) {
+      require(!forbidden.contains(run.machine), "member {} does not keep off m{}", index,
+              run.machine);
+      free[run.machine] -= run.count;
+    }
+    if (!forbidden.empty()) simulation_.statistics.count("members that had to move");
   }
-  require(std::ranges::equal(starts, due, {}, &protocol::AttemptStart::id),
-          "m{} does not start the first members that wait and fit", node_.id);
+  require(next == starts.end(), "m{} starts a member that does not wait, or fit", node_.id);
 }
 
 void ModelRecorder::check_status(int status, const std::vector<MachineOffer>& offers) const {

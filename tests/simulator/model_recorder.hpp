@@ -6,6 +6,7 @@
 
 #include "protocol/ensemble/scheduler.hpp"
 #include "simulator/later_plan.hpp"
+#include "simulator/move_checker.hpp"
 
 namespace tidelock::simulator {
 
@@ -23,6 +24,8 @@ class ModelRecorder final : public protocol::ensemble::Scheduler::Host {
                     const std::vector<protocol::MachineOffer>& offers,
                     const std::vector<protocol::AttemptStart>& starts) const;
   void check_status(int status, const std::vector<protocol::MachineOffer>& offers) const;
+
+  MoveChecker moves;
 
  private:
   protocol::ensemble::Date date() const override { return 1; }

@@ -191,8 +191,7 @@ void Node::read_fates(Rank rank, const wire::Record& record, std::uint32_t& hear
 
 void Node::machine_changed(MachineId machine, protocol::MachineState state) {
   if (is_parted(state)) connections_.drop(machine);
-  if (is_final(state)) simulation_.attempts.machine_is_final(machine);
-  if (state != protocol::MachineState::kLive) simulation_.attempts.once_silent.insert(machine);
+  simulation_.attempts.machine_changed(id, machine, state);
   if (state == protocol::MachineState::kRetired) simulation_.arrivals.retired(*this, machine);
   simulation_.membership.machine_changed(id, machine, state);
 }

@@ -49,6 +49,7 @@ def test_attempts_end_with_their_true_causes_amid_faults(mpi):
     for cause in "done check program prepare killed stalled machine drained".split():
         assert figure(output, f"attempts that ended with {cause}") > 0
     assert figure(output, "leads taken over") > 0
+    assert figure(output, "members that had to move") > 0
     assert figure(output, "results recorded by a later leader") > 0
     for status in (0, 1, 75):
         assert figure(output, f"runs ended with {status}") > 0

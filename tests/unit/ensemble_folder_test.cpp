@@ -303,10 +303,18 @@ TEST(EnsembleFolder, ARunWhoseFolderWasDeletedMarksNothingInTheNewOne) {
   old.begin_run(kModel, {.number = 1, .start = 7}, {"a"}, false);
   files.remove(kRunFiles);
   EXPECT_EQ(begin(files, {"a"}).runs.back().number, 1);
-  const auto record = [&] { old.record({{"a", {.number = 1, .ending = Ending::kDone}}}); };
+  const ensemble::Attempt done{.number = 1, .run = 1, .ending = Ending::kDone};
+  const auto record = [&] { old.record({{"a", done}}); };
   EXPECT_EQ(error_of(record), FileError::kTakenOver);
+  old.log(encode_attempt("a", done));  // as if it had made its marks just before
   EXPECT_EQ(error_of([&] { old.make_attempt("a", 1); }), FileError::kTakenOver);
+  EXPECT_EQ(files.list(""), Strings{kRunFiles});
+  files.make_folder("a");
+  files.make_folder("a/1");  // the new run's
+  EXPECT_EQ(error_of(record), FileError::kTakenOver);
+  EXPECT_EQ(files.list("a"), Strings{"1"});
   EXPECT_EQ(read_history(files).value().tally().waiting, 1);
+  EXPECT_EQ(begin(files, {"a"}).tally().waiting, 1);
 }
 
 TEST(MemberNames, AFileIsReadAsPeopleSaveIt) {
