@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from harness.known_issues import KNOWN_ISSUE, require
 from harness.process import eventually
 from members.conftest import Ensemble
 from members.test_attempts import causes, shell
@@ -118,12 +117,18 @@ def test_a_folder_that_hangs_on_the_first_host_holds_up_no_other_s_member(
 
 
 @pytest.mark.unsanitized
-@KNOWN_ISSUE
 def test_the_last_member_leaves_a_host_whose_folder_hangs(ensemble: Ensemble, network) -> None:
-    shares, gate = start_on_stuck_hosts(ensemble, network(2), 1, [0])
+    shares, _ = start_on_stuck_hosts(ensemble, network(2), 1, [0])
     ensemble.hold.unlink()
-    time.sleep(12)  # over twice --expel-after
-    done_meanwhile = ensemble.done()
-    gate.unlink()
+    eventually(lambda: ensemble.done() == {"0": 2}, timeout=12)  # over twice --expel-after
     ensemble.end(shares[1], 0)
-    require(done_meanwhile == {"0": 2}, done_meanwhile)
+    assert "hangs there" in ensemble.end(shares[0], 75).stderr
+
+
+@pytest.mark.unsanitized
+def test_a_run_ends_though_the_folder_works_on_one_host_alone(ensemble: Ensemble, network) -> None:
+    shares, _ = start_on_stuck_hosts(ensemble, network(3), 2, [0, 1])
+    ensemble.hold.unlink()
+    for share, status in zip(shares, (75, 75, 0), strict=True):
+        ensemble.end(share, status)
+    assert ensemble.done().keys() == {"0", "1"}

@@ -19,7 +19,6 @@ constexpr Time kProgressEvery = 250ms;
 constexpr Time kTryEvery = 500ms;
 constexpr Time kLogRunEvery = 60s;
 constexpr Time kTimeForLastRecords = 2s;
-constexpr int kLooksPerPatience = 5;
 
 bool is_due(Time& at, Time now, Time interval) {
   if (now < at) return false;
@@ -169,16 +168,24 @@ void Ensemble::watch_folder() {
   clock_.advance();
   const Time now = clock_.running();
   const bool is_idle = recorder_->is_idle();
-  const Time interval = from_seconds(plan_.limits.expel_after_s) / kLooksPerPatience;
+  const Time interval = from_seconds(plan_.limits.expel_after_s) / FolderWatch::kLooksPerPatience;
   if (!is_idle && scheduler_->tally().running == 0) look_at_ = now + interval;  // as in tick()
   if (is_idle && is_due(look_at_, now, interval))
     recorder_->look_after(std::exchange(done_earlier_, std::exchange(done_lately_, {})));
-  is_leaving_ = watch_.hangs_only_here(now, !is_idle && recorder_->trouble().empty(),
-                                       files_->syncs_done(), scheduler_->tally().done);
+  is_leaving_ =
+      watch_.hangs_only_here(now, !is_idle && recorder_->trouble().empty(), files_->syncs_done());
   if (is_leaving_)
     add_event("ensemble_folder",
               formatted("{} leaves the run, since {} hangs there and works elsewhere",
                         machine_name(self_), files_->path_of("")));
+}
+
+std::uint64_t Ensemble::try_folder() {
+  if (recorder_->is_idle()) {
+    recorder_->confirm();
+    recorder_->look_after({});
+  }
+  return files_->syncs_done();
 }
 
 auto Ensemble::tick(Time now) -> std::optional<Ending> {
@@ -229,7 +236,9 @@ void Ensemble::finish(Json& outcome, bool was_concluded) {
   const int status = counts && holds ? agreed : kUnfinishedStatus;
   outcome["ensemble_status"] = status;
   if (!counts) return;
-  if (!is_behind && recorder_->trouble().empty())
+  // A result that the leader could not record does not count.
+  const bool is_unrecorded = outcome.value("reason", "").starts_with(files_->path_of("") + "/");
+  if (!is_behind && !is_unrecorded && recorder_->trouble().empty())
     outcome["summary"] = describe_end(scheduler_->history());
   if (!outcome.at("first_live")) return;
   log_run(status);

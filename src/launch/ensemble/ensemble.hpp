@@ -44,6 +44,8 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   // `was_concluded` says that the leader ended the run, and no abort did.
   void finish(Json& outcome, bool was_concluded);
   FolderClaim& claim() { return claim_; }
+  // For another host's FolderWatch. Begins a write and a sync, and returns how many syncs are done.
+  std::uint64_t try_folder();
 
  private:
   ensemble::Date date() const override;
@@ -67,7 +69,7 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   FolderClaim claim_;
   std::optional<ensemble::Scheduler> scheduler_;
   RunningClock clock_{read_clock, 1s};
-  FolderWatch watch_{from_seconds(plan_.limits.expel_after_s)};
+  FolderWatch watch_{plan_, self_};
   // Attempts that succeeded here. The leader has until the look after next to record them.
   std::vector<MemberAttempt> done_lately_;
   std::vector<MemberAttempt> done_earlier_;

@@ -1,27 +1,43 @@
-// Finds out that an ensemble's folder hangs on this host alone. If it hangs everywhere, or nothing
-// shows otherwise, the best that a machine can do is to wait.
+// Finds out that an ensemble's folder hangs on this host alone, by having another host try it. If
+// it hangs everywhere, or nothing shows otherwise, the best that a machine can do is to wait.
 #pragma once
 
 #include <optional>
 
-#include "base/ids.hpp"
+#include "base/clock.hpp"
+#include "launch/link/survey.hpp"
 
 namespace tidelock::launch {
 
 class FolderWatch {
  public:
-  explicit FolderWatch(Time patience) : patience_(patience) {}
+  static constexpr int kLooksPerPatience = 5;
 
-  // `syncs` counts those that have returned on this host. `done` counts the members that are done,
-  // each of which has had its files synced by its own hosts.
-  bool hangs_only_here(Time now, bool is_waiting, std::uint64_t syncs, std::uint32_t done);
+  FolderWatch(const Plan& plan, MachineId self) : plan_(plan), self_(self), witness_(self) {}
+
+  // To be called often. `syncs` counts those that have returned on this host.
+  bool hangs_only_here(Time now, bool is_waiting, std::uint64_t syncs);
 
  private:
-  const Time patience_;
+  // An unbroken time in which the witness's syncs have kept returning.
+  struct Spell {
+    std::uint64_t syncs = 0;
+    Time from{};
+    Time until{};
+  };
+
+  void hear_witness(Time now);
+  void ask_witness();
+
+  const Plan& plan_;
+  const MachineId self_;
+  const Time patience_ = from_seconds(plan_.limits.expel_after_s);
   std::uint64_t syncs_ = 0;
-  std::uint32_t done_ = 0;
-  Time worked_at_{};
-  std::optional<Time> worked_elsewhere_at_;  // since then
+  MachineId witness_;
+  std::optional<Spell> spell_;
+  Time ask_at_{};
+  engine::Poller poller_;
+  std::optional<Survey> survey_;
 };
 
 }  // namespace tidelock::launch

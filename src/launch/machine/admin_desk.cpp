@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
+#include "launch/ensemble/ensemble.hpp"
 #include "launch/watch/health_words.hpp"
 #include "launch/watch/words.hpp"
 
@@ -51,7 +52,7 @@ Json describe(const protocol::CheckpointSnapshot& checkpoint) {
 
 AdminDesk::AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine,
                      engine::Poller& poller, RankProcesses& ranks, Channel& agent,
-                     MemberName member_name)
+                     Ensemble* ensemble)
     : plan_(plan),
       job_id_(plan.job_id()),
       self_(self),
@@ -59,7 +60,7 @@ AdminDesk::AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine,
       poller_(poller),
       ranks_(ranks),
       agent_(agent),
-      member_name_(std::move(member_name)),
+      ensemble_(ensemble),
       started_(read_clock() - from_seconds(plan.age_s)) {}
 
 void AdminDesk::admit(Fd connection) {
@@ -123,6 +124,7 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
   if (type == "drain") return drain(request);
   if (type == "add") return add(request);
   if (type == "plan") return {{"plan", plan_}, {"self", self_}, {"seconds", seconds_run()}};
+  if (type == "try_folder" && ensemble_ != nullptr) return {{"syncs", ensemble_->try_folder()}};
   if (type == "follow") {
     orders_.push_back(request);  // from the launcher of another share
     return Json::object();
@@ -158,7 +160,7 @@ Json AdminDesk::describe_job() const {
     const WorldEntry& world = directory.world(WorldId{id});
     if (world.has_ended || world.end > directory.ranks()) continue;
     const auto [member, number] = protocol::AttemptId::of(world);
-    attempts.push_back({{"member", member_name_(member)},
+    attempts.push_back({{"member", ensemble_->member_name(member)},
                         {"attempt", number},
                         {"first_rank", world.first},
                         {"machine_of", machines_of(world.first, world.end)}});

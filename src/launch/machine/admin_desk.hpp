@@ -10,12 +10,13 @@
 
 namespace tidelock::launch {
 
+class Ensemble;
+
 class AdminDesk {
  public:
-  using MemberName = std::function<std::string(std::uint32_t member)>;  // in an ensemble
-
+  // `ensemble` is null in any other job.
   AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine, engine::Poller& poller,
-            RankProcesses& ranks, Channel& agent, MemberName member_name);
+            RankProcesses& ranks, Channel& agent, Ensemble* ensemble);
 
   void admit(Fd connection);
   void tick(Time now);
@@ -55,7 +56,7 @@ class AdminDesk {
   engine::Poller& poller_;
   RankProcesses& ranks_;
   Channel& agent_;
-  MemberName member_name_;
+  Ensemble* ensemble_;
   Time started_;
   RunningClock clock_{read_clock, kBeatInterval};
   std::list<Visitor> visitors_;

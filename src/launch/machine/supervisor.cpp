@@ -72,8 +72,7 @@ class MachineSupervisor final : public engine::Supervisor {
   void start(engine::Engine& engine) override {
     engine_ = &engine;
     events_.start(engine.directory());
-    desk_.emplace(plan_, self_, engine, poller_, ranks_, agent_,
-                  [this](std::uint32_t member) { return ensemble_->member_name(member); });
+    desk_.emplace(plan_, self_, engine, poller_, ranks_, agent_, ensemble_);
     engine.poller().watch(poller_.fd(), EPOLLIN, [this](std::uint32_t) {
       if (poller_.wait(0s)) poller_.dispatch();
     });
