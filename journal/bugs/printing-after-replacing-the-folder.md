@@ -1,11 +1,13 @@
-# A prepare command cannot print after it replaces its folder
+# A prepare command that replaced its folder could not print
 
 Found by a tester (a model).
 
-**How it showed.** It put a link in place of its folder and printed a line, and the member failed.
+**How it showed.** The member failed if the command printed anything after it had put a link in its folder's place.
 
-**Cause.** The output thread opens `stderr` in the removed folder.
+**Cause.** `stderr` was opened in the folder that had been removed. This was in no release.
 
-**Open.** The text would have to be kept until the folder is opened anew.
+**Fix.** While that folder or file is gone, the command's output waits for its end, when the folder is opened anew.
 
-**Tests.** `ensemble/scratch_folder`, which is expected to fail.
+**Cost.** Only the last MiB of such output is kept.
+
+**Tests.** `ensemble/scratch_folder`, `test_a_prepare_command_may_print_while_it_replaces_its_folder`.

@@ -1,9 +1,11 @@
 """A member is done only if all its processes ended by themselves, and its files are on disk."""
 
+import contextlib
 import os
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -37,6 +39,37 @@ def test_a_stray_that_is_killed_starts_the_member_again(ensemble: Ensemble) -> N
     os.kill(stray, signal.SIGKILL)
     ensemble.end(run, 0)
     assert causes(ensemble) == {"0": ["killed", None]}
+
+
+@pytest.mark.parametrize("name", ["SIGTERM", "SIGKILL"])
+@pytest.mark.parametrize("form", ["{}", "({} && true)", "yes | {}"], ids=["bare", "shell", "pipe"])
+def test_a_stray_that_is_ended_soon_after_its_script_starts_the_member_again(
+    ensemble: Ensemble, form: str, name: str
+) -> None:
+    stray = form.format("sh -c 'echo $$ > pid; [ $TIDELOCK_ATTEMPT != 1 ] || exec sleep 600'")
+    ensemble.hold.touch()
+    script = f"echo $$ > rank; {stray} & while [ -e $HOLD ]; do sleep 0.02; done"
+    run = ensemble.start(ONE, command=shell(script))
+    victim = await_pid(ensemble)
+    eventually(lambda: Path(f"/proc/{victim}/comm").read_text() == "sleep\n")
+    eventually(lambda: state(engine_of(victim)) == "S")
+    ensemble.hold.unlink()
+    eventually(lambda: not Path(f"/proc/{await_pid(ensemble, '0/1/rank')}").exists())
+    ensemble.tool("status")  # so the engine has run since
+    time.sleep(1)  # a monitor that catches the signal would get longer
+    os.kill(victim, signal.Signals[name])
+    ensemble.end(run, 0)
+    assert causes(ensemble) == {"0": ["killed", None]}
+
+
+@pytest.mark.parametrize("tidy", ["sleep 1; trap - TERM; kill $$", "sleep 6; exit 143"])
+def test_a_monitor_that_catches_its_scripts_signal_may_take_its_time(
+    ensemble: Ensemble, tidy: str
+) -> None:
+    monitor = f'trap "{tidy}" TERM; touch watching; while :; do sleep 0.1; done'
+    script = f"sh -c '{monitor}' & until [ -e watching ]; do sleep 0.02; done; kill $!"
+    ensemble.run(ONE, command=shell(script))
+    assert ensemble.done() == {"0": 1}
 
 
 @pytest.mark.parametrize("ending", ["kill $!", "kill -9 $!", "trap '' TERM; kill 0"])
@@ -133,8 +166,6 @@ def test_a_scripts_children_pause_and_die_with_their_machine(ensemble: Ensemble)
     run.kill()
 
 
-@pytest.mark.unsanitized
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_scripts_children_die_with_an_engine_whose_agent_is_stopped(ensemble: Ensemble) -> None:
     run = ensemble.start(ONE, command=shell("echo $$ > rank; sleep 600 & echo $! > pid; wait"))
     child = await_pid(ensemble)
@@ -146,8 +177,29 @@ def test_a_scripts_children_die_with_an_engine_whose_agent_is_stopped(ensemble: 
         eventually(lambda: state(child) == "Z", timeout=3)
     finally:
         os.kill(agent, signal.SIGKILL)
-        eventually(lambda: state(child) == "Z")
         run.kill()
+
+
+def pipes_that_signal(pid: int) -> list[str]:
+    found = []
+    for entry in Path(f"/proc/{pid}/fdinfo").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if int(entry.read_text().split()[3], 8) & os.O_ASYNC:
+                found.append(os.readlink(f"/proc/{pid}/fd/{entry.name}"))
+    return found
+
+
+def test_no_two_lifelines_share_a_pipe(ensemble: Ensemble) -> None:
+    """Before Linux 5.6, the closing of one would have the kernel kill the other's group."""
+    ensemble.hold.touch()
+    run = ensemble.start("--members 2 -n 1 --slots 2")
+    ranks = ensemble.await_running("0/1", "1/1")
+    engines = set(pipes_that_signal(engine_of(ranks[0])))
+    first, second = (pipes_that_signal(rank) for rank in ranks)
+    assert len(set(first)) == len(first) == 3
+    assert set(first) & set(second) == engines  # that one they inherit, and never open
+    ensemble.hold.unlink()
+    ensemble.end(run, 0)
 
 
 @pytest.mark.parametrize("copied, attempt", [("never", 2), ("running", 2), ("finished", 1)])
@@ -184,6 +236,37 @@ def test_a_later_program_that_only_the_starting_folder_has_is_named(
     assert "/step is not in the attempt's folder; give its absolute path" in said
 
 
+def test_a_check_cannot_pass_for_want_of_its_program(ensemble: Ensemble) -> None:
+    (ensemble.home / "step").touch(0o755)
+    ensemble.run(ONE, "--check", "false", command=["true"], status=1)
+    for text in (
+        "! timeout 60 ./step",
+        "timeout -s KILL 1m nice -n 5 ./step || true",
+        "if env A=b/c ./step 2> /dev/null; then false; fi",
+        "! sh -e ./step && rm -f other",
+        "! bash -c './step now'",
+        "! python3 step",
+        "! timeout 60 \\\n  ./'st'ep",
+    ):
+        said = ensemble.run(ONE, "--retry-failed", "--check", text, command=["true"], status=1)
+        assert "step is not in the attempt's folder" in said.stderr, text
+
+
+def test_a_command_that_finds_its_programs_is_not_refused(ensemble: Ensemble) -> None:
+    (ensemble.home / "step").write_text("#!/bin/sh\n")
+    (ensemble.home / "step").chmod(0o755)
+    for text in (
+        "cp $TOP/ste? . && timeout 60 ./step && rm ./s*p",
+        "cat $TOP/step > step && python3 step && mv step ..",
+        "timeout 60 echo ./step",
+        "timeout 60 step && bash step && . step",
+        "env -C $TOP ./step",
+        "bash -c 'cd $TOP && ./step now'",
+    ):
+        ensemble.run(ONE, "--prepare", text, command=["true"], env={"TOP": str(ensemble.home)})
+        shutil.rmtree(ensemble.state)
+
+
 @pytest.mark.parametrize(
     "prepare",
     ["ln -s $SCRATCH/stdout .", "own=$PWD; cd /; rmdir $own; ln -s $SCRATCH $own"],
@@ -193,3 +276,45 @@ def test_a_prepare_command_may_link_to_scratch_space(ensemble: Ensemble, prepare
     (scratch := ensemble.home / "scratch").mkdir()
     ensemble.run(ONE, "--prepare", prepare, env={"SCRATCH": str(scratch)})
     assert ensemble.done() == {"0": 1} and (scratch / "stdout").read_text().endswith("finished\n")
+
+
+def test_a_prepare_command_may_print_while_it_replaces_its_folder(ensemble: Ensemble) -> None:
+    (scratch := ensemble.home / "scratch").mkdir()
+    # More than a pipe holds, so it is read while the command runs.
+    prepare = f"""echo before; until [ -s stderr ]; do sleep 0.02; done
+    own=$PWD; cd /; rm -r $own; seq 30000; ln -s {scratch} $own; echo after"""
+    ensemble.run(ONE, "--prepare", prepare)
+    assert ensemble.done() == {"0": 1}
+    assert (scratch / "stderr").read_text().split() == [*map(str, range(1, 30001)), "after"]
+
+
+def test_errors_go_to_no_file_that_was_linked_from_the_last_attempt(ensemble: Ensemble) -> None:
+    prepare = '[ -z "$TIDELOCK_PREVIOUS" ] || ln -s "$TIDELOCK_PREVIOUS"/* .'
+    model = shell("echo $TIDELOCK_ATTEMPT >&2; [ $TIDELOCK_ATTEMPT = 2 ]")
+    ensemble.run(ONE, "--max-retries", "1", "--prepare", prepare, command=model)
+    assert [read(ensemble, f"0/{number}/stderr") for number in (1, 2)] == ["1\n", "2\n"]
+
+
+def test_output_spoils_no_file_that_was_linked_in_with_its_folder(ensemble: Ensemble) -> None:
+    (spinup := ensemble.home / "spinup").mkdir()
+    for name in ("stdout", "restart"):
+        (spinup / name).write_text("kept")
+    ensemble.run(ONE, "--prepare", f"ln -s {spinup}/* .")
+    assert (spinup / "stdout").read_text() == "kept"
+
+
+def test_a_script_may_leave_a_note_in_place_of_its_folder(ensemble: Ensemble) -> None:
+    tape = ensemble.home / "tape"
+    ensemble.run(ONE, command=shell(f"echo result; mv $PWD {tape}; mkdir $PWD; touch $PWD/note"))
+    assert ensemble.done() == {"0": 1} and (tape / "stdout").read_text() == "result\n"
+
+
+def test_a_member_that_is_restored_during_its_check_is_not_done(ensemble: Ensemble) -> None:
+    ensemble.hold.touch()
+    check = "echo $$ > pid; while [ -e $HOLD ]; do sleep 0.02; done; echo whole > packed"
+    run = ensemble.start(ONE, "--check", check, command=["true"])
+    await_pid(ensemble)
+    shutil.copytree((ensemble.state / "0").rename(ensemble.home / "original"), ensemble.state / "0")
+    ensemble.hold.unlink()
+    ensemble.end(run, 0)
+    assert read(ensemble, "0/done/packed") == "whole\n"

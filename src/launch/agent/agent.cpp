@@ -86,7 +86,7 @@ class Agent {
     // thread, files and commands too.
     const std::size_t links = protocol::data::Links::most_per_peer(Directory(plan_.job()));
     const std::size_t ranks = plan_.hosts[self_].planned_slots();
-    require_descriptors((links + 1) * plan_.first_hosts() + (plan_.is_ensemble() ? 12 : 4) * ranks,
+    require_descriptors((links + 1) * plan_.first_hosts() + (plan_.is_ensemble() ? 14 : 4) * ranks,
                         formatted("{} with {} here", counted(plan_.first_hosts(), "machine"),
                                   counted(ranks, "rank")));
     if (!plan_.inherits_surroundings(self_) && !plan_.remote.by_srun) take_on(plan_.inheritance);

@@ -1,16 +1,49 @@
 #include "launch/machine/attempt_folder.hpp"
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
 
+#include "base/file_identity.hpp"
 #include "base/format.hpp"
+#include "launch/ensemble/state_folder.hpp"
 
 namespace tidelock::launch {
 
 namespace fs = std::filesystem;
 using protocol::disk::FileError;
 
+namespace {
+
+// Of any ensemble, or of a folder whose other files were linked into `own` too.
+bool is_earlier_output(const fs::path& target, const fs::path& own) {
+  std::error_code error;
+  for (const fs::path& file : {target, fs::canonical(target, error)}) {
+    if (fs::exists(file.parent_path().parent_path().parent_path() / kRunFiles / "history", error))
+      return true;
+  }
+  if (fs::is_empty(target, error) && !fs::exists(target.parent_path() / "stderr", error))
+    return false;
+  for (fs::directory_iterator each(own, error), end; each != end; each.increment(error)) {
+    const fs::path name = each->path().filename();
+    if (name != "stdout" && name != "stderr" &&
+        fs::equivalent(*each, target.parent_path() / name, error))
+      return true;
+  }
+  return false;
+}
+
+std::string identity_of_parent(const fs::path& folder) {
+  struct stat about {};
+  return stat(folder.parent_path().c_str(), &about) == 0 ? file_identity(about) : "";
+}
+
+}  // namespace
+
 AttemptFolder::Opened::Opened(const AttemptSetup& setup)
-    : folder(setup.folder), environment(setup.environment()) {
+    : folder(setup.folder),
+      member(identity_of_parent(setup.folder)),
+      environment(setup.environment()) {
   setup.try_writing();  // so what was opened is this run's
 }
 
@@ -29,31 +62,43 @@ std::string AttemptFolder::own_path() {
   return formatted("/proc/self/fd/{}", opened().folder.descriptor());
 }
 
-void AttemptFolder::unlink_from_earlier(const std::string& name) {
+bool AttemptFolder::unlink_from_earlier(const std::string& name) {
   const fs::path own = own_path();
   std::error_code error;
-  if (!fs::is_regular_file(own / name, error)) return;
+  if (!fs::is_regular_file(own / name, error)) return false;
   if (fs::is_symlink(own / name, error)) {
-    // Linking in an attempt's files keeps their names, and every attempt has a stderr.
     const fs::path target = own / fs::read_symlink(own / name, error);
-    if (target.filename() != name) return;
-    if (fs::is_empty(target, error) && !fs::exists(target.parent_path() / "stderr", error)) return;
+    if (target.filename() != name || !is_earlier_output(target, own)) return false;
   } else if (fs::hard_link_count(own / name, error) == 1) {
-    return;
+    return false;
   }
   opened().folder.remove(name);
+  return true;
 }
 
-void AttemptFolder::sync(bool may_be_gone) {
+bool AttemptFolder::is_elsewhere(const FileError& error) const {
+  std::error_code absent;
+  return fs::is_symlink(setup_.folder, absent) ||
+         std::ranges::any_of(std::array{"/stdout", "/stderr"}, [&](const char* name) {
+           return std::string_view(error.what()).starts_with(setup_.folder + name) &&
+                  fs::is_symlink(setup_.folder + name, absent);
+         });
+}
+
+void AttemptFolder::sync(bool is_checked) {
   std::error_code error;
   const fs::path now = fs::canonical(own_path(), error);
   const std::error_code lost = error;
   if (!lost) setup_.sync_files(now);
   if (is_directory(fs::symlink_status(setup_.folder, error)) &&
-      !fs::equivalent(setup_.folder, own_path(), error))
-    throw FileError(setup_.folder, ESTALE);  // a copy has taken its place
-  if (lost && !(may_be_gone && lost.value() == ENOENT))
-    throw FileError(setup_.folder, lost.value());
+      !fs::equivalent(setup_.folder, own_path(), error)) {
+    // The attempt may leave a note in its place. A copy would lack its end.
+    if (identity_of_parent(setup_.folder) != opened().member ||
+        (!is_checked && fs::exists(setup_.folder + "/stdout", error)))
+      throw FileError(setup_.folder, ESTALE);
+    setup_.sync_files(setup_.folder);
+  }
+  if (lost && !(is_checked && lost.value() == ENOENT)) throw FileError(setup_.folder, lost.value());
 }
 
 }  // namespace tidelock::launch

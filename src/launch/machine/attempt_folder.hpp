@@ -22,19 +22,23 @@ class AttemptFolder {
   // It is opened anew at its next use. No other thread may be using it.
   void close();
   // Removes the name if it is a link to what may be the output of any ensemble's earlier attempt.
-  void unlink_from_earlier(const std::string& name);
+  // Returns whether it did.
+  bool unlink_from_earlier(const std::string& name);
+  // Whether the error is about a file that a link has taken out of the ensemble's folder.
+  bool is_elsewhere(const protocol::disk::FileError& error) const;
   // A path that leads there in this process, and in a child until its exec.
   std::string own_path();
   const Strings& environment() { return opened().environment; }
   // Forces all its files to disk, wherever it has been moved. Linux tells of a failure once, so
-  // that is final.
-  void sync(bool may_be_gone = false);
+  // that is final. A check that has passed may have removed or replaced the folder.
+  void sync(bool is_checked = false);
 
  private:
   struct Opened {
     explicit Opened(const AttemptSetup& setup);
 
     engine::Folder folder;
+    std::string member;  // the identity of that one's folder
     Strings environment;
   };
 

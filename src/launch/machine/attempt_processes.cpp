@@ -45,19 +45,18 @@ ProcessMark mark_for(WorldId world, std::uint64_t place, std::uint64_t places) {
 }
 
 // A leader could not call setsid(), so a short-lived child founds the group.
-bool set_apart(ProcessMark mark, const char* lifeline) {
+bool set_apart(ProcessMark mark, const Lifelines& lifelines) {
   // The caller is a child of vfork, which cannot be nested.
   alignas(16) std::array<char, 64 * 1024> stack;
   const pid_t founder = clone(found_group, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr);
   if (founder < 0 || setpgid(0, founder) != 0) return false;
   waitpid(founder, nullptr, 0);
   // A program such as timeout goes on to found a group of its own.
-  for (const pid_t group : {founder, getpid()}) {
-    // NOLINTNEXTLINE(*-cloexec-open): the program inherits it
-    Fd own_end(open(lifeline, O_RDONLY | O_NONBLOCK));
-    if (!own_end) return false;
-    kill_own_group_on_hangup(own_end);
-    if (fcntl(own_end.release(), F_SETOWN, -group) != 0) return false;
+  for (pid_t group = founder; const Fd& lifeline : lifelines) {
+    kill_own_group_on_hangup(lifeline);
+    if (fcntl(lifeline.get(), F_SETOWN, -std::exchange(group, getpid())) != 0 ||
+        fcntl(lifeline.get(), F_SETFD, 0) != 0)
+      return false;
   }
   const rlimit limit{mark, mark};
   return setrlimit(RLIMIT_LOCKS, &limit) == 0;
@@ -92,6 +91,16 @@ std::optional<std::string> kill_marked(const ProcessMarks& marks) {
     }
     if (found.empty() || read_clock() > until) return name;
   }
+}
+
+std::map<ProcessMark, MarkedSight> look_at_marked(const ProcessMarks& marks) {
+  std::map<ProcessMark, MarkedSight> found;
+  for (const pid_t child : marked_children(marks)) {
+    MarkedSight& sight = found[mark_of(child).value_or(0)];
+    sight.children.push_back(child);
+    sight.held_off |= signals_held_off_by_family(child);
+  }
+  return found;
 }
 
 }  // namespace tidelock::launch

@@ -8,28 +8,40 @@
 
 #include <sys/resource.h>
 
+#include <array>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/fd.hpp"
 #include "base/ids.hpp"
+#include "launch/system/process_state.hpp"
 
 namespace tidelock::launch {
 
 using ProcessMark = rlim_t;
 using ProcessMarks = std::set<ProcessMark>;
+// Each is the only reading end of its pipe. Old kernels signal all of them when any one is closed.
+using Lifelines = std::array<Fd, 2>;
+
+struct MarkedSight {
+  std::vector<pid_t> children;
+  SignalSet held_off;  // by any of them, or by a descendant
+};
 
 // For one of a machine's `places`, of which no two attempts hold the same at once.
 ProcessMark mark_for(WorldId world, std::uint64_t place, std::uint64_t places);
 // For a child before its exec. It also gets a process group, since a script may signal its own.
-// That group dies when the pipe at the path `lifeline` has no writer.
-bool set_apart(ProcessMark mark, const char* lifeline);
+// That group dies with the lifelines' writer.
+bool set_apart(ProcessMark mark, const Lifelines& lifelines);
 std::optional<ProcessMark> mark_of(pid_t pid);
 
-// None only if no descendant with such a mark is left. These two throw std::system_error.
+// None only if no descendant with such a mark is left. These three throw std::system_error.
 std::vector<pid_t> marked_children(const ProcessMarks& marks);
 // With their descendants. Returns the name of one, if there were any.
 std::optional<std::string> kill_marked(const ProcessMarks& marks);
+std::map<ProcessMark, MarkedSight> look_at_marked(const ProcessMarks& marks);
 
 }  // namespace tidelock::launch

@@ -34,7 +34,7 @@ RankSpec AttemptSpec::specify_rank(Rank rank, WorldRank in_world, SlotId slot) c
                                        find_for_attempt(*this, plan.programs[0].command));
   spec.rank = rank;
   spec.mark = rank_marks.at(rank);
-  spec.lifeline = lifeline;
+  spec.lifelines = {thread->open_lifeline(), thread->open_lifeline()};
   spec.settings.push_back(formatted("{}={}", kLateProgramsVariable, local_name_of(late_programs)));
   spec.settings.push_back("PWD=" + folder->setup().folder);
   if (number_of(in_world) == 0 && !plan.ensemble.stdin_file.empty()) {
@@ -58,7 +58,7 @@ RankSpec AttemptSpec::specify_command(const std::string& text, AttemptThread::Wr
                              formatted("PATH={}:{}", shell->variables["PATH"], origin)},
                 .output = thread->open_pipe(STDERR_FILENO, writer),
                 .mark = command_mark,
-                .lifeline = lifeline};
+                .lifelines = {thread->open_lifeline(), thread->open_lifeline()}};
   spec.errors = Fd(checked(fcntl(spec.output.get(), F_DUPFD_CLOEXEC, 0), "dup"));
   return spec;
 }

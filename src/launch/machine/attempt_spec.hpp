@@ -15,7 +15,6 @@ struct AttemptSpec {
   std::shared_ptr<AttemptThread> thread;
   std::map<Rank, ProcessMark> rank_marks;
   ProcessMark command_mark = 0;
-  std::string lifeline;
   Fd late_programs;  // called by a program that comes to MPI_Init after its rank has ended
 
   // These throw UserError or std::system_error.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <thread>
@@ -20,6 +21,15 @@ void set_lock(const Fd& file, short type) {
   struct flock whole {};
   whole.l_type = type;
   fcntl(file.get(), F_OFD_SETLKW, &whole);
+}
+
+void keep_end(std::string& text) {
+  text.erase(0, text.size() - std::min(text.size(), kLongestWholeLine));
+}
+
+bool is_removed(const Fd& file) {
+  struct stat facts {};
+  return fstat(file.get(), &facts) != 0 || facts.st_nlink == 0;
 }
 
 }  // namespace
@@ -50,7 +60,20 @@ Fd AttemptThread::open_pipe(int stream, Writer writer) {
   return std::move(pipe.write);
 }
 
+Fd AttemptThread::open_lifeline() {
+  Pipe pipe = make_pipe();
+  new_pipes_.post([this, end = std::make_shared<Fd>(std::move(pipe.write))] {
+    const auto place = lifelines_.insert(lifelines_.end(), std::move(*end));
+    poller_.watch(place->get(), EPOLLERR, [this, place](std::uint32_t) {
+      poller_.forget(place->get());
+      lifelines_.erase(place);
+    });
+  });
+  return std::move(pipe.read);
+}
+
 void AttemptThread::watch(Source source) {
+  is_preparing_ = source.writer == Writer::kPrepare;
   const auto place = sources_.insert(sources_.end(), std::move(source));
   poller_.watch(place->pipe.get(), EPOLLIN, [this, place](std::uint32_t) {
     if (read_some(*place) != 0) return;
@@ -66,7 +89,7 @@ ssize_t AttemptThread::read_some(Source& source) {
   if (count <= 0) return count;
   source.text.append(buffer.data(), count);
   if (source.writer == Writer::kCheck) {
-    source.text.erase(0, source.text.size() - std::min(source.text.size(), kLongestWholeLine));
+    keep_end(source.text);
     return count;
   }
   const std::size_t whole = source.text.rfind('\n') + 1;
@@ -95,18 +118,25 @@ void AttemptThread::note_error(const File& file, int error) {
 void AttemptThread::open(File& file, int flags) try {
   file.fd = folder_->open(file.name, O_WRONLY | O_CREAT | O_APPEND | flags);
 } catch (const protocol::disk::FileError& error) {
-  note_error(file, error.code());
+  if (!is_preparing_ || (error.code() != ENOENT && error.code() != ESTALE))
+    note_error(file, error.code());
 }
 
-void AttemptThread::empty_stdout() {
-  folder_->unlink_from_earlier(file_of(STDOUT_FILENO).name);
+void AttemptThread::start_afresh() {
+  new_pipes_.run();
+  is_preparing_ = false;
+  folder_->close();
+  if (folder_->unlink_from_earlier(file_of(STDOUT_FILENO).name))
+    folder_->unlink_from_earlier(file_of(STDERR_FILENO).name);
   open(file_of(STDOUT_FILENO), O_TRUNC);
   open(file_of(STDERR_FILENO));
 }
 
 void AttemptThread::write(File& file) {
   if (file.unwritten.empty()) return;
+  if (is_preparing_ && is_removed(file.fd)) file.fd.reset();
   if (!file.fd) open(file);
+  if (is_preparing_ && !file.fd) return keep_end(file.unwritten);
   if (is_shared_) set_lock(file.fd, F_WRLCK);
   note_error(file, write_all(file.fd.get(), std::exchange(file.unwritten, {})));
   if (is_shared_) set_lock(file.fd, F_UNLCK);

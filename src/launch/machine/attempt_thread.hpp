@@ -27,9 +27,12 @@ class AttemptThread {
   // Any thread may call these.
   void post(std::function<void()> task) { tasks_.post(std::move(task)); }
   Fd open_pipe(int stream, Writer writer);  // returns its writing end
+  // The reading end of a pipe whose writer lasts as long as this.
+  Fd open_lifeline();
 
   // These are for tasks.
-  void empty_stdout();  // which a prepare command may have copied or linked from an earlier attempt
+  // A prepare command may have replaced the folder, or brought in an earlier attempt's files.
+  void start_afresh();
   void turn(Time longest_wait);
   bool has_rank_pipes() const;
   // Writes all that the pipes hold, and closes the files. Throws FileError if any output has been
@@ -65,7 +68,9 @@ class AttemptThread {
   Errands tasks_;
   Errands new_pipes_;
   std::list<Source> sources_;
+  std::list<Fd> lifelines_;
   std::array<File, 2> files_;
+  bool is_preparing_ = false;
   std::optional<protocol::disk::FileError> trouble_;
   bool has_ended_ = false;
 };

@@ -35,7 +35,8 @@ bool lies_with_folder(const std::exception& error, const AttemptSpec& spec) try 
   constexpr std::array kOwn{EFBIG, ENAMETOOLONG, ELOOP, EISDIR, ENOTDIR, ENOENT, EACCES, EPERM};
   const auto* of_file = dynamic_cast<const protocol::disk::FileError*>(&error);
   if (of_file == nullptr) return false;
-  if (std::ranges::count(kOwn, of_file->code()) == 0) return true;
+  if (std::ranges::count(kOwn, of_file->code()) == 0 && !spec.folder->is_elsewhere(*of_file))
+    return true;
   spec.folder->setup().try_writing();
   return false;
 } catch (const protocol::disk::FileError&) {
@@ -96,7 +97,6 @@ Attempts::Attempts(std::shared_ptr<const LaterRanks> machine, MachineId self, Ra
 
 void Attempts::start(engine::Engine& engine, int lifeline) {
   engine_ = &engine;
-  lifeline_ = lifeline;
   errands_->watch(engine.poller(), [this] { errands_->run(); });
   termination_.emplace(engine.poller(), std::initializer_list<int>{SIGTERM}, [this](int) {
     had_sigterm_ = true;
@@ -121,7 +121,6 @@ void Attempts::begin_attempt(WorldId world) {
     spec.rank_marks[rank] = mark_for(world, slot, 2 * slots);
     spec.command_mark = mark_for(world, slots + slot, 2 * slots);
   }
-  spec.lifeline = formatted("/proc/self/fd/{}", lifeline_);
   spec.late_programs = listen_locally(SOCK_NONBLOCK);
   spec.thread = AttemptThread::start(spec.folder, spec.rank_marks.size() < entry.end - entry.first);
   attempts_[world] = {std::make_shared<AttemptSpec>(std::move(spec)), clock_.running()};
@@ -289,7 +288,7 @@ void Attempts::child_ended(pid_t pid, int wait_status, std::optional<ProcessMark
     for (const auto& [rank, its_mark] : attempt.spec->rank_marks) {
       if (its_mark != mark || *attempt.is_killed || machine_->plan.limits.linger_s == 0) continue;
       process_ended(attempt);
-      attempt.strays.stray_ended(rank, wait_status, clock_.running());
+      attempt.strays.stray_ended(rank, pid, wait_status, clock_.running());
     }
   }
 }
@@ -304,8 +303,7 @@ void Attempts::command_ended(WorldId world, int wait_status) {
                 describe_wait_status(wait_status))};
   const auto number = protocol::AttemptId::of(engine_->directory().world(world)).number;
   const auto conclude = [=](const AttemptSpec& spec) {
-    if (!is_check) spec.folder->close();  // it may have put a link to scratch space there
-    if (!is_check) spec.thread->empty_stdout();
+    if (!is_check) spec.thread->start_afresh();
     if (is_check) kill_marked({spec.command_mark});
     write_output(spec);
     const EnsemblePlan& wishes = spec.machine->plan.ensemble;
@@ -373,6 +371,7 @@ void Attempts::tick() {
     if (is_due(attempt.give_up_step_at) && attempt.step && !attempt.verdict)
       end_step(world, {.status = 1});
   }
+  look_at_strays();
   if (now < next_watch_ || options_.stall_after_s == 0) return;
   next_watch_ = now + kWatchEvery;
   watch_stalls();
@@ -392,6 +391,21 @@ void Attempts::watch(WorldId world, const Attempt& attempt) {
     engine_->stop_attempt(world, AttemptCause::kStalled,
                           formatted("it ran for over {} s (--attempt-timeout)", limit));
   }
+}
+
+// One look serves all attempts, since it takes a list of all of this process's children.
+void Attempts::look_at_strays() try {
+  ProcessMarks marks;
+  for (const auto& [world, attempt] : attempts_) {
+    for (const Rank rank : attempt.strays.unseen()) marks.insert(attempt.spec->rank_marks.at(rank));
+  }
+  if (marks.empty()) return;
+  auto sights = look_at_marked(marks);
+  for (auto& [world, attempt] : attempts_) {
+    for (const Rank rank : attempt.strays.unseen())
+      attempt.strays.seen(rank, sights[attempt.spec->rank_marks.at(rank)]);
+  }
+} catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): collect() meets it too
 }
 
 // A rank's own clock also counts the time for which the run was suspended.

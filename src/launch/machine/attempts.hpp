@@ -70,6 +70,7 @@ class Attempts final : public protocol::AttemptHost {
   void command_ended(WorldId world, int wait_status);
   void advance_clock();
   void watch(WorldId world, const Attempt& attempt);
+  void look_at_strays();
   void watch_stalls();
 
   const std::shared_ptr<const LaterRanks> machine_;
@@ -83,7 +84,6 @@ class Attempts final : public protocol::AttemptHost {
   const std::shared_ptr<Errands> errands_ = std::make_shared<Errands>();
   std::map<WorldId, Attempt> attempts_;
   std::optional<Signals> termination_;
-  int lifeline_ = -1;
   Fd reports_;
   std::optional<RankStarter> starter_;  // of commands, each under its attempt's first rank
   Time woke_at_{};

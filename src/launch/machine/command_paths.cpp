@@ -1,8 +1,11 @@
 #include "launch/machine/command_paths.hpp"
 
+#include <fnmatch.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/erase.hpp>
+#include <cstring>
 #include <set>
 #include <utility>
 
@@ -20,11 +23,20 @@ std::size_t first_word_in(std::string_view text) {
 // Without its quotes.
 std::string take_word(std::string_view& text) {
   text.remove_prefix(first_word_in(text));
-  const bool is_quoted = text.starts_with('\'') || text.starts_with('"');
-  const std::size_t end =
-      std::min(is_quoted ? text.find(text[0], 1) : text.find_first_of(" \t\n;&|<>)"), text.size());
-  std::string word(text.substr(0, end).substr(is_quoted ? 1 : 0));
-  text.remove_prefix(end);
+  std::string word;
+  std::size_t at = 0;
+  for (char quote = 0; at < text.size(); ++at) {
+    const char each = text[at];
+    if (quote == 0 && std::strchr(" \t\n;&|<>)", each) != nullptr) break;
+    if (each == quote) {
+      quote = 0;
+    } else if (quote == 0 && (each == '\'' || each == '"')) {
+      quote = each;
+    } else {
+      word += each == '\\' && quote != '\'' && at + 1 < text.size() ? text[++at] : each;
+    }
+  }
+  text.remove_prefix(at);
   return word;
 }
 
@@ -42,9 +54,67 @@ bool is_anywhere_in(const fs::path& own, const fs::path& path) {
   return false;
 }
 
-bool leaves_folder(const std::string& target, const fs::path& origin, const fs::path& own) {
-  std::error_code absent;
-  return target.find_first_of("/$~") == 0 || fs::equivalent(own / target, origin, absent);
+bool is_any_of(const fs::path& word, std::string_view names) {
+  return std::ranges::count(split(names, " "), word.filename().string()) > 0;
+}
+
+Strings bare_words(std::string_view piece) { return split(piece, " \t'\")"); }
+
+bool leaves_folder(std::string_view piece, const fs::path& origin, const fs::path& own) {
+  const auto leads_out = [&](const std::string& word, const std::string& target) {
+    std::error_code absent;
+    return is_any_of(word, "cd pushd") &&
+           (target.find_first_of("/$~") == 0 || fs::equivalent(own / target, origin, absent));
+  };
+  const Strings words = bare_words(piece);
+  return std::ranges::adjacent_find(words, leads_out) != words.end();
+}
+
+bool is_setting(const std::string& word) { return word.find('=') < word.find('/'); }
+
+// Such as each of `-s KILL $LIMIT`.
+bool is_runners_own(const std::string& word) {
+  if (word.starts_with('-') || is_setting(word)) return true;
+  return !word.empty() && word.find('/') == std::string::npos && (word[0] < 'a' || word[0] > 'z');
+}
+
+// Takes the words of programs that only run another. Gives none if that is run in another folder.
+std::string skip_runners(std::string word, std::string_view& rest) {
+  constexpr std::string_view kRunners =
+      "timeout time env nice ionice nohup setsid stdbuf taskset numactl chrt xargs command eval "
+      "mpiexec mpirun srun";
+  while (is_any_of(word, kRunners)) {
+    for (word = take_word(rest); is_runners_own(word); word = take_word(rest)) {
+      if (is_any_of(word, "-C -D -wdir --wdir") || word.starts_with("--chdir")) return "";
+    }
+  }
+  return word;
+}
+
+// The file that one simple command runs, if `origin` has it. `word` is its first.
+std::string program_in_origin(std::string word, std::string_view rest, const fs::path& origin) {
+  word = skip_runners(word, rest);
+  const bool is_shell = is_any_of(word, "sh bash dash ksh zsh csh tcsh . source");
+  if (!is_shell && !is_any_of(word, "python python3 perl Rscript julia"))
+    return is_in_origin(word, origin) && access((origin / word).c_str(), X_OK) == 0 ? word : "";
+  bool is_text = false;
+  for (word = take_word(rest); word.starts_with('-'); word = take_word(rest))
+    is_text |= word.ends_with('c');
+  if (is_text) word.erase(std::min(word.find(' '), word.size()));
+  // A shell may find a bare name by PATH, which has `origin`.
+  return is_in_origin(fs::path(is_shell ? "" : ".") / word, origin) ? word : "";
+}
+
+bool removes(std::string_view piece, const fs::path& program) {
+  bool is_removal = false;
+  for (const fs::path word : bare_words(piece)) {
+    const fs::path pattern = (word / "").lexically_normal().parent_path();
+    if (is_removal &&
+        fnmatch(pattern.c_str(), program.lexically_normal().c_str(), FNM_LEADING_DIR) == 0)
+      return true;
+    is_removal |= is_any_of(word, "rm mv");
+  }
+  return false;
 }
 
 }  // namespace
@@ -64,19 +134,22 @@ std::optional<std::string> missed_program(const std::string& text, const fs::pat
                                         "while", "until", "do", "exec", "time"};
   std::set<fs::path> brought;  // the command may have removed these again
   bool is_first = text.find_first_of("(`") != first_word_in(text);
-  for (const std::string& piece : split(text.substr(0, text.find("<<")), "\n;&|(`")) {
-    std::string_view rest = piece;
+  const Strings pieces =
+      split(boost::erase_all_copy(text.substr(0, text.find("<<")), "\\\n"), "\n;&|(`");
+  for (auto piece = pieces.begin(); piece != pieces.end(); ++piece) {
+    std::string_view rest = *piece;
     std::string word = take_word(rest);
     if (word.empty()) continue;
-    for (; kPrefixes.contains(word) || word.find('=') < word.find('/'); is_first = false)
-      word = take_word(rest);
-    if (word == "cd" && leaves_folder(take_word(rest), origin, own)) break;
-    if (!std::exchange(is_first, false) && is_in_origin(word, origin) &&
-        access((origin / word).c_str(), X_OK) == 0 && !is_anywhere_in(own, word) &&
-        !brought.contains(fs::path(word).filename()))
-      return word;
+    for (; kPrefixes.contains(word) || is_setting(word); is_first = false) word = take_word(rest);
+    if (leaves_folder(*piece, origin, own)) break;
+    const std::string program = program_in_origin(word, rest, origin);
+    const bool was_found = std::exchange(is_first, false) && program == word;
+    if (!program.empty() && !was_found && !is_anywhere_in(own, program) &&
+        !brought.contains(fs::path(program).filename()) &&
+        std::none_of(piece + 1, pieces.end(), [&](auto& later) { return removes(later, program); }))
+      return program;
     if (word != "cp" && word != "ln") continue;
-    for (const fs::path source : split(std::string(rest), " \t'\"")) {
+    for (const fs::path source : bare_words(rest)) {
       if (source.is_absolute()) brought.insert(source.filename());
     }
   }

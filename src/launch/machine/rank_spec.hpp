@@ -27,7 +27,7 @@ struct RankSpec {
   Fd output;
   Fd errors;
   std::optional<ProcessMark> mark;  // in an attempt, these two are for set_apart()
-  std::string lifeline;
+  Lifelines lifelines;
 };
 
 // These throw UserError if a program cannot be run on this host, and leave the descriptors empty.

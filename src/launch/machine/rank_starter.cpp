@@ -122,7 +122,7 @@ class RankStarter::Queue : public std::enable_shared_from_this<Queue> {
     const RankSpec& spec = child.spec;
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != child.parent) _exit(1);
-    const bool is_apart = !spec.mark || set_apart(*spec.mark, spec.lifeline.c_str());
+    const bool is_apart = !spec.mark || set_apart(*spec.mark, spec.lifelines);
     report(spec.rank, getpid(), 0);
     if (spec.input) dup2(spec.input.get(), STDIN_FILENO);
     dup2(spec.output.get(), STDOUT_FILENO);

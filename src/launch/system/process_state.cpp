@@ -56,12 +56,15 @@ class Status {
     return number("voluntary_ctxt_switches") + number("nonvoluntary_ctxt_switches");
   }
 
+  SignalSet signals(std::string_view field) const {
+    return std::strtoull(value(field), nullptr, 16);
+  }
+
   Halt halt() const {
     if (number("CoreDumping") != 0) return Halt::kCoreDump;
     // Its end is reported only once all its memory has been given back.
     if (!has("VmSize")) return Halt::kExiting;
-    const std::uint64_t pending = std::strtoull(value("ShdPnd"), nullptr, 16);
-    if ((pending >> (SIGKILL - 1) & 1) != 0) return state() == 'R' ? Halt::kExiting : Halt::kStuck;
+    if (signals("ShdPnd")[SIGKILL - 1]) return state() == 'R' ? Halt::kExiting : Halt::kStuck;
     if (state() == 'T') return Halt::kSignal;
     return state() == 't' ? Halt::kDebugger : Halt::kNone;
   }
@@ -150,6 +153,22 @@ std::optional<int> zombie_status(pid_t pid) {
   const Strings fields = split(text.substr(text.rfind(')') + 1), " \n");
   if (fields.size() <= kExitCode - kState || fields[0] != "Z") return std::nullopt;
   return std::stoi(fields[kExitCode - kState]);
+}
+
+SignalSet signals_held_off_by_family(pid_t pid) {
+  SignalSet all;
+  for (Strings left{proc_folder(pid)}; !left.empty();) {
+    const std::string folder = std::move(left.back());
+    left.pop_back();
+    const Status status(folder);
+    for (const char* field : {"SigCgt", "SigBlk", "SigIgn", "SigPnd", "ShdPnd"})
+      all |= status.signals(field);
+    for (const fs::path& task : entries_of(folder + "/task")) {
+      for (const std::string& child : split(kernel_file(task / "children"), " "))
+        left.push_back("/proc/" + child);
+    }
+  }
+  return all;
 }
 
 std::optional<ProcessProbe::Sight> ProcessProbe::look() {

@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -32,6 +33,11 @@ std::vector<std::string> arguments_of(pid_t pid);
 std::string program_name_of(pid_t pid);
 // The wait status of a process that has ended, until it is reaped.
 std::optional<int> zombie_status(pid_t pid);
+
+using SignalSet = std::bitset<64>;  // bit 0 is signal 1
+// Those that a process or a descendant catches, blocks, ignores or has pending. None of them can
+// have been sent any other fatal one.
+SignalSet signals_held_off_by_family(pid_t pid);
 
 class ProcessProbe {
  public:
