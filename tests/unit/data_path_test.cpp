@@ -54,6 +54,7 @@ class Side final : DataPath::Host,
   Outbox& outbox(Rank rank) override { return outboxes[rank]; }
   std::byte* deliver(Rank rank, std::size_t bytes) override {
     time_ += cost;
+    if (meanwhile) meanwhile();
     ++delivered[rank % kEach];
     space_.resize(bytes);
     return space_.data();
@@ -79,6 +80,7 @@ class Side final : DataPath::Host,
   std::map<Rank, harness::MemoryOutbox> outboxes;
   std::array<int, kEach> delivered{};  // by the sender's number on its machine
   Time cost{};                         // of each record
+  std::function<void()> meanwhile;     // what another thread does during each
   DataPath data;
   CheckpointStores stores{data, *this, *this};
   Turn turn;
@@ -150,6 +152,20 @@ TEST_F(DataPathTest, APausedRanksRecordsDoNotStayBehindTheNewsOfIt) {
   ASSERT_TRUE(here.outboxes[2].refresh());
   here.data.origins().tell_targets(here.turn, 2, wire::Condition::kPaused);
   EXPECT_FALSE(here.outboxes[2].refresh());
+}
+
+TEST_F(DataPathTest, ADeadRanksLastRecordsAreAcknowledgedEvenIfAnotherThreadAnswersFirst) {
+  here.data.origins().tell_targets(here.turn, 0, wire::Condition::kFailed);
+  here.send_messages(1, 1, 8);  // in the same frame
+  there.meanwhile = [this] {
+    Turn other;
+    there.data.links().with_link(other, {0, 0}, [](Link&) {});
+    there.data.flush(other);
+  };
+  ASSERT_EQ(here.data.origins().still_owed(0, time).size(), 1);
+  step();
+  ASSERT_EQ(there.delivered[1], 1);
+  EXPECT_TRUE(here.data.origins().still_owed(0, time).empty());
 }
 
 TEST_F(DataPathTest, NobodyStaysInLineForAMachineThatHasCrashed) {

@@ -69,7 +69,7 @@ void Origins::take_state(Turn& turn, const SharedLink& from, const wire::Record&
   if (state->condition != wire::Condition::kFailed) return;
   context_.control.final_records_came(origin);
   // The news waits for this acknowledgment, and the probe may have been answered without it.
-  links_.with_link(turn, from.id, [](Link& link) { link.answer(); });
+  links_.with_link(turn, from.id, [](Link& link) { link.acknowledge_front(); });
 }
 
 // The rank publishes a Confirm and then looks for a warning; this does the opposite. So either the

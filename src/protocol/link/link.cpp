@@ -90,6 +90,7 @@ void Link::acted_on_all_but(Bytes rest) {
   const std::size_t bytes = in.front().size() - rest.size();
   in.consume(bytes);
   unacknowledged_ += bytes;
+  if (rest.empty()) answer_due_ |= std::exchange(front_awaits_answer_, false);
   answer_due_ |= unacknowledged_ >= kAcknowledgeEvery;
 }
 

@@ -72,6 +72,8 @@ class Link {
   // The same, unless there has been a probe or a round trip lately.
   void check(Now now);
   void answer() { answer_due_ = true; }
+  // The same once all of in.front() has been acted on, so that the answer acknowledges it.
+  void acknowledge_front() { front_awaits_answer_ = true; }
   bool frame_due() const { return probe_due_ || answer_due_ || must_ask(); }
   // The running time since which a probe has gone unanswered and nothing has moved. A new
   // connection may help then.
@@ -162,6 +164,7 @@ class Link {
   std::size_t unacknowledged_ = 0;  // bytes acted on since our last frame
   bool probe_due_ = false;
   bool answer_due_ = false;
+  bool front_awaits_answer_ = false;
 };
 
 }  // namespace tidelock::protocol
