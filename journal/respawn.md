@@ -9,6 +9,7 @@ The first agreement names the failed ranks and a fresh context, which is also th
 for their answers. The second agreement carries its result. If it has died, that agreement has no result, everybody calls its token off, and the same decision begins the next attempt.
 
 The others vote in the second agreement at once, and the asker is the root of its tree. So after the last new rank has answered, only one trip down the tree is left.
+A decision can die with the asker's machine, so the token and a third agreement [came later](bugs/asker_decides_alone.md).
 
 | Alternative | Why not |
 |---|---|
@@ -56,7 +57,4 @@ All ran on three cores of one busy host, with stand-in machines.
 
 - A rank that outlives all others grows by about 70 bytes of its own for each death, and 130 with the machine's table of ranks. Probably most of the 70 is the context of each freed communicator
   that had a failed member, which it keeps in order to drop late messages.
-- A decision can die with the asker's machine after the asker has started its world. No survivor knows that token, so the new ranks end only because a caller answers their question.
-  If they are paused until every caller has ended, they wait for ever.
-- An asker whose machine crashes just after it has admitted the new ranks can leave the others without its result. Those ranks are then killed after `MPI_Init` has returned in them.
 - One call can replace about 18,000 ranks, which is what a record holds.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "base/scramble.hpp"
 #include "mpi/creation/creation.hpp"
 #include "mpi/creation/welcome.hpp"
 #include "mpi/message/connections.hpp"
@@ -26,16 +27,18 @@ void require_majority() {
   throw Error(MPIX_ERR_UNREACHABLE, "only a majority of the job's machines can start ranks");
 }
 
-Rank start_and_welcome(const WorldAttempt& attempt, const port::WorldRequest& request) try {
+Rank start_and_welcome(const WorldAttempt& attempt, std::uint64_t token,
+                       const port::WorldRequest& request) try {
   const auto size = static_cast<Rank>(request.size());
-  const std::optional<Rank> first = port::start_world(attempt.context, request);
+  const std::optional<Rank> first = port::start_world(token, request);
   if (!first) {
     require_majority();
     throw Error(attempt.no_room, "it needs {} of the job's {} slots, and too few are free", size,
                 port::slots());
   }
   const Welcome welcome{attempt.context, attempt.members(*first), attempt.comm.name};
-  if (const std::optional<Rank> lost = welcome::send_and_await(welcome, {*first, *first + size})) {
+  if (const std::optional<Rank> lost =
+          welcome::send_and_await(token, welcome, {*first, *first + size})) {
     require_majority();
     throw Error(MPI_ERR_SPAWN, "{} did not start, or was lost before MPI_Init",
                 port::label_of(*lost));
@@ -47,14 +50,14 @@ Rank start_and_welcome(const WorldAttempt& attempt, const port::WorldRequest& re
 
 // The ballot's flags get the number of ranks, its one entry the class of error and the first new
 // rank, and its name the error's message.
-void ask_and_report(const WorldAttempt& world, Ballot& ballot) {
+void ask_and_report(const WorldAttempt& world, std::uint64_t token, Ballot& ballot) {
   std::optional<Error> error;
   Rank first = 0;
   ballot.flags = 0;
   attempt(error, [&] {
     const port::WorldRequest request = world.request();
     ballot.flags = request.size();
-    first = start_and_welcome(world, request);
+    first = start_and_welcome(world, token, request);
   });
   ballot.entries = {
       {world.asker, error ? error->error_class() : MPI_SUCCESS, static_cast<std::int32_t>(first)}};
@@ -71,20 +74,33 @@ WorldAttempt::Outcome outcome_of(const Ballot& decision) {
 
 }  // namespace
 
+// It owes nothing to a decision, since an asker may have acted on one that died with it.
+std::uint64_t WorldAttempt::token_of(Member member) const {
+  const Rank rank = comm.everyone->job_rank(static_cast<int>(member));
+  return scramble(scramble(scramble(comm.context) ^ call) ^ rank);
+}
+
 WorldAttempt::Outcome WorldAttempt::run(Ballot ballot) const {
   const bool asks = std::cmp_equal(asker, comm.rank());
-  if (asks) ask_and_report(*this, ballot);
-  const welcome::Undecided undecided(context);
+  const std::uint64_t token = token_of(asker);
+  if (asks) {
+    for (Member lost = 0; takes_over && lost < asker; ++lost) port::call_off_world(token_of(lost));
+    ask_and_report(*this, token, ballot);
+  }
+  const welcome::Undecided undecided(token);
   Agreement agreement;
   agreement.start(comm, kRecoverySeries, comm.everyone, std::move(ballot));
   agreement.wait_until_done();
   Outcome outcome = agreement.error() != nullptr ? Outcome{.error = *agreement.error()}
                                                  : outcome_of(agreement.decision);
   if (outcome.first) {
+    Agreement all_know;  // until then the decision can die with those who have it
+    all_know.start(comm, kRecoverySeries, comm.everyone, {});
+    all_know.wait_until_done();
     welcome::note_accepted(port::world_of(*outcome.first));
     if (asks) welcome::admit({*outcome.first, *outcome.first + outcome.size});
   } else if (asks || !outcome.error) {
-    port::call_off_world(context);
+    port::call_off_world(token);
   }
   port::see_messages_off();
   return outcome;

@@ -12,12 +12,15 @@
 namespace tidelock::mpi {
 
 // One try, which follows an agreement that has shown all callers to be there. One of them asks the
-// engines and welcomes the new ranks. A second agreement tells the others how that went.
+// engines and welcomes the new ranks. A second agreement tells the others how that went, and a
+// third shows that they know.
 struct WorldAttempt {
   Comm& comm;
-  ContextId context;  // of the new communicator, from the first agreement
+  std::uint64_t call;  // tells it from other calls on `comm`
+  ContextId context;   // of the new communicator, from the first agreement
   Member asker;
-  int no_room;  // the class of error for too few slots
+  bool takes_over;  // from the members below it, which have failed and may have asked
+  int no_room;      // the class of error for too few slots
 
   // These run only at the asker. An error from the first reaches every caller.
   std::function<port::WorldRequest()> request;
@@ -33,6 +36,9 @@ struct WorldAttempt {
   // Collective. `ballot` has this rank's part of the second agreement. Unless the outcome has new
   // ranks, all that were started are killed.
   Outcome run(Ballot ballot) const;
+
+ private:
+  std::uint64_t token_of(Member member) const;
 };
 
 // For MPI_Init. In a new rank it waits for the callers, and makes the communicator that it shares

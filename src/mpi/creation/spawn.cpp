@@ -85,8 +85,10 @@ MPI_Comm spawn(MPI_Comm handle, int root, int* errcodes,
   check_rank(root, parents->size(), MPI_ERR_ROOT, "root");
   Newborn callers(*parents);
   const WorldAttempt world{.comm = *callers.comm,
+                           .call = 0,
                            .context = agree_to_spawn(callers),
                            .asker = static_cast<Member>(root),
+                           .takes_over = false,
                            .no_room = MPI_ERR_SPAWN,
                            .request = std::move(request),
                            .members = [&](Rank /*first_new*/) { return parents->group; }};

@@ -114,9 +114,10 @@ bool is_admitted(const wire::Birth& birth) {
 
 }  // namespace
 
-std::optional<Rank> send_and_await(const Welcome& welcome, port::RankRange new_ranks) {
+std::optional<Rank> send_and_await(std::uint64_t token, const Welcome& welcome,
+                                   port::RankRange new_ranks) {
   const Ballot ballot = encode(welcome);
-  std::set<Rank>& awaited = yet_to_answer[welcome.context];
+  std::set<Rank>& awaited = yet_to_answer[token];
   for (Rank rank = new_ranks.first; rank < new_ranks.end; ++rank) {
     awaited.insert(rank);
     if (!port::failed(rank)) message::send_ballot(rank, Frame(Step::kWelcome), ballot);
@@ -126,7 +127,7 @@ std::optional<Rank> send_and_await(const Welcome& welcome, port::RankRange new_r
       [&] {
         return port::Awaited{port::Activity::kCollective, {awaited.begin(), awaited.end()}};
       });
-  const std::set<Rank> silent = std::move(yet_to_answer.extract(welcome.context).mapped());
+  const std::set<Rank> silent = std::move(yet_to_answer.extract(token).mapped());
   if (silent.empty()) return std::nullopt;
   return *std::ranges::find_if(silent, is_lost);
 }

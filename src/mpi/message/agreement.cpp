@@ -142,6 +142,7 @@ class Series final : Consensus::Host {
       if (Agreement* request = rounds_.front().request) {
         request->series_ = nullptr;
         request->decision = decision;
+        request->number = consensus_.rounds_decided();
         request->decision.add_failed(decision.closed);
         request->on_decision();
         request->complete();

@@ -37,6 +37,7 @@ class Agreement : public Request {
   void do_without(Rank finalized_peer) override;
 
   Ballot decision;
+  std::uint64_t number = 0;  // of that in its series, from 1
 
  protected:
   // Uses `decision`, and may fail the request. It must not wait or throw.

@@ -47,8 +47,10 @@ CommPtr respawn(Comm& comm) {
   while (true) {
     const WorldAttempt world{
         .comm = comm,
+        .call = all_have_come.number,
         .context = decision.context,
         .asker = first_survivor(decision.failed),
+        .takes_over = true,
         .no_room = MPIX_ERR_NO_SPARE,
         .request = [&] { return request_for(*comm.group, decision.failed); },
         .members = [&](Rank first) { return with_new_ranks(*comm.group, decision.failed, first); }};
