@@ -15,6 +15,6 @@ At 1,000 machines the note made heartbeats outgrow a packet, so the progress the
 | One count of all failures | A machine that joins never hears of failures on machines that have gone |
 | Count a new rank only if it is the last at work | Two worlds that finish together would each see the other at work, and fail a good run |
 
-**What is left.** Two last survivors that each missed a different loss fail the job. A rank that has called `MPI_Finalize` is still a survivor of its own world if it is killed while it waits there.
+**What is left.** Two last survivors that each missed a different loss [failed the job](two_last_survivors.md). A rank that has called `MPI_Finalize` is still a survivor of its own world if it is killed while it waits there.
 
 **Tests.** `test_a_spawned_rank_that_noticed_one_loss_excuses_no_later_one`, `test_a_first_rank_that_has_ended_excuses_no_later_loss`.

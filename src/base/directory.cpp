@@ -86,7 +86,8 @@ bool Directory::can_add(const WorldStart& start) const {
 }
 
 // The world comes first, so that a reader who sees a rank finds its world.
-WorldId Directory::add_world(const WorldStart& start) {
+WorldId Directory::add_world(const WorldStart& start,
+                             const std::function<void(WorldId)>& make_room) {
   const WorldId id{static_cast<std::uint32_t>(worlds())};
   worlds_.grow_to(worlds() + 1, [&](std::size_t, WorldEntry& entry) {
     entry.first = entry.end = static_cast<Rank>(ranks());
@@ -97,6 +98,8 @@ WorldId Directory::add_world(const WorldStart& start) {
     ++(start.parent ? worlds_[number_of(entry.family)] : entry).running_in_family;
   });
   for_each_place(start, [this](Place place) { ranks_.push_back(place); });
+  if (make_room) make_room(id);
+  published_.store(ranks_.size(), std::memory_order_release);
   return id;
 }
 

@@ -4,6 +4,7 @@
 // Any thread may read it without a lock. Only Membership changes it.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/job.hpp"
@@ -83,7 +84,9 @@ class Directory {
   bool has_joined(MachineId id) const { return stages_[id] != Stage::kAdded; }
   bool has_retired(MachineId id) const { return stages_[id] == Stage::kRetired; }
 
-  std::size_t ranks() const { return ranks_.size(); }
+  std::size_t ranks() const { return published_.load(std::memory_order_acquire); }
+  // With those of a world for which room is being made.
+  std::size_t ranks_to_come() const { return ranks_.size(); }
   Place place_of(Rank rank) const { return ranks_[rank]; }
   MachineId machine_of(Rank rank) const { return ranks_[rank].machine; }
   SlotId slot_of(Rank rank) const { return ranks_[rank].slot; }
@@ -105,7 +108,9 @@ class Directory {
 
   // Whether it has ranks, and its slots and a family to join exist. The slots may be in use.
   bool can_add(const WorldStart& start) const;
-  WorldId add_world(const WorldStart& start);
+  // Its ranks are counted only after `make_room`, so a thread that sees one finds it in every
+  // table.
+  WorldId add_world(const WorldStart& start, const std::function<void(WorldId)>& make_room = {});
   void end_world(WorldId id);
   void add_machine(const MachineEntry& entry);
   void note_joined(MachineId id) { stages_[id] = Stage::kJoined; }
@@ -119,6 +124,7 @@ class Directory {
   Table<std::atomic<Stage>> stages_;
   Table<Place> ranks_;
   Table<WorldEntry> worlds_;
+  std::atomic<std::size_t> published_ = start_.machine_of.size();  // of the ranks
 };
 
 }  // namespace tidelock

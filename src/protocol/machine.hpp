@@ -222,6 +222,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   bool is_forgotten(Rank rank) const { return directory_.is_forgotten(directory_.world_of(rank)); }
   bool take_amendment(MachineId from, Bytes amendment) override;
   void amendment_made(Bytes amendment, std::size_t machines) override;
+  void make_room_for_world(WorldId world) override;
   void world_added(WorldId world, const EarlierNews& missed) override;
   bool add_local_ranks(WorldId world);
   void catch_up(WorldId world, const EarlierNews& missed);

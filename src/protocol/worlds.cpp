@@ -21,10 +21,12 @@ void Machine::amendment_made(Bytes amendment, std::size_t machines) {
   data_.ends().pass_on(amendment, machines);
 }
 
-// The very next record on a link may be for one of its ranks, so that much cannot wait.
-void Machine::world_added(WorldId world, const EarlierNews& missed) {
+void Machine::make_room_for_world(WorldId world) {
   host_.prepare_world(world);
   data_.add_ranks(directory_.world(world).end);
+}
+
+void Machine::world_added(WorldId world, const EarlierNews& missed) {
   post([=, this] {
     tell_failures_with_machines(std::exchange(ranks_known_, directory_.world(world).end));
     if (add_local_ranks(world)) catch_up(world, missed);

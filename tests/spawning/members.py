@@ -1,6 +1,7 @@
 """A job of member.cpp, whose ranks make the calls that a test orders, one file for each order."""
 
 import json
+import os
 import re
 import signal
 
@@ -58,6 +59,9 @@ class Member:
     def await_end(self):
         eventually(lambda: state(self.pid) == "Z", timeout=30, story=lambda: self.job.output)
 
+    def await_reaping(self):
+        eventually(lambda: not os.path.exists(f"/proc/{self.pid}"), timeout=30)
+
 
 def begin(members, order):
     for member in members:
@@ -80,6 +84,7 @@ class Job:
     def __init__(self, mpi, folder, *words, ranks, spare=0, options=(), net=None, **settings):
         options = [*options, *(["--spare-machines", spare] if spare else [])]
         self.tool, self.folder, self.seen = Tool(mpi), folder, set()
+        self.prefix = net.prefix(net.hosts[-1]) if net else ()
         command = ["spawning/member", *words]
         settings |= {"ranks": ranks, "options": options, "cwd": folder}
         self.processes = (
@@ -111,10 +116,10 @@ class Job:
 
     def await_status(self, rank, suits):
         def is_so():
-            found = self.tool.json("status")["rank_states"]
+            found = self.tool.json("status", prefix=self.prefix)["rank_states"]
             return any(each["rank"] == rank and suits({"awaited": []} | each) for each in found)
 
-        eventually(is_so, timeout=30, story=lambda: self.tool("status").stdout)
+        eventually(is_so, timeout=30, story=lambda: self.tool("status", prefix=self.prefix).stdout)
 
     def await_wait(self, rank, awaited):
         """Until one rank waits for just these others, all by their numbers in the job."""

@@ -1,12 +1,24 @@
 """MPIX_Comm_respawn, with a death at each of its stages."""
 
+import os
 import re
+import signal
 
 import pytest
 
 from harness.cases import passed
+from harness.faults import deliver
 from harness.process import eventually, state
-from spawning.members import ERR_OTHER, ERR_SPAWN, NO_SPARE, UNREACHABLE, begin, result, together
+from spawning.members import (
+    ERR_OTHER,
+    ERR_SPAWN,
+    NO_SPARE,
+    PROC_FAILED,
+    UNREACHABLE,
+    begin,
+    result,
+    together,
+)
 
 RANK_UNREACHABLE = 2
 
@@ -220,6 +232,97 @@ def test_if_the_asker_dies_its_ranks_end_and_another_asks(start, stage, fault):
     job.finish(job.first[1:3] + new)
 
 
+def start_on_five_hosts(start, network):
+    """Ranks 0 and 1 are on host 0, and 2 and 3 on host 1. Ranks 4 and 5 are dead."""
+    net = network(5)
+    job = start(ranks=6, spare=2, net=net)
+    assert together(job.first, "agree") == 0
+    for victim in job.first[4:]:
+        victim.strike("kill")
+    eventually(lambda: all(member.do("failed") == 2 for member in job.first[:4]))
+    return net, job
+
+
+def take_over_after_a_crash(net, job, orphans):
+    job.process = job.processes[1]
+    job.first[0].strike("crash")
+    for member in orphans:
+        member.await_end()
+        assert f"{member.pid} is" not in job.output
+    assert net.has_dropped([0, 1]) and result(job.first[2:4]) == 0
+    members = job.first[2:4] + job.joined(4)
+    assert together(members, "agree") == 0
+    job.finish(members)
+
+
+def test_paused_ranks_end_although_the_decision_to_start_them_died_with_the_asker(start, network):
+    net, job = start_on_five_hosts(start, network)
+    asker, neighbour, *others = job.first[:4]
+    begin([asker, *others], "respawn")
+    job.await_wait(0, [1])
+    net.cut([0], [1])
+    neighbour.begin("respawn")
+    orphans = job.started(2)
+    job.await_wait(0, [2, 3])
+    for member in orphans:
+        member.strike("pause")
+    take_over_after_a_crash(net, job, orphans)
+
+
+def test_no_rank_leaves_mpi_init_on_a_decision_that_can_die_with_the_asker(start, network):
+    net, job = start_on_five_hosts(start, network)
+    asker, neighbour, *others = job.first[:4]
+    neighbour.begin("respawn")
+    job.await_wait(1, [0])
+    neighbour.strike("pause")
+    begin([asker, *others], "respawn")
+    orphans = job.started(2)
+    job.await_wait(0, [1])
+    net.cut([0], [1])
+    neighbour.wake()
+    job.await_status(0, lambda found: found["awaited"] == [2, 3] or not asker.is_busy())
+    assert asker.is_busy()
+    take_over_after_a_crash(net, job, orphans)
+
+
+def test_a_rank_that_was_called_off_is_no_loss_even_if_it_ends_last(start):
+    job = start(ranks=2, machines=5, spare=3)
+    job.first[0].strike("kill")
+    job.first[0].await_end()
+    asker, survivor = heal(job, job.first)
+    job.hold()
+    begin([asker, survivor], "spawn 0 1")
+    (orphan,) = job.started(1)
+    machine = -os.getpgid(orphan.pid)
+    assert not deliver(signal.SIGSTOP, [machine], [orphan.pid])
+    asker.strike("kill")
+    assert survivor.result() == PROC_FAILED and survivor.do("finalize") == 0
+    survivor.await_reaping()
+    os.kill(machine, signal.SIGCONT)
+    job.process.wait()
+
+
+def test_two_last_survivors_make_good_the_losses_that_each_knew_of(start, network):
+    net = network(2)
+    job = start(ranks=4, net=net)
+    together(job.first, "split 2")
+    pairs = []
+    for pair in job.first[:2], job.first[2:]:
+        for victim in pair:
+            victim.strike("kill")
+            victim.await_end()
+            pair = heal(job, pair)
+        pairs.append(pair)
+    net.cut([0], [1])
+    for victim, survivor in pairs:
+        victim.strike("kill")
+        assert survivor.do("agree") == PROC_FAILED and survivor.do("finalize") == 0
+        survivor.await_reaping()
+    net.heal()
+    for process in job.processes:
+        process.wait()
+
+
 @pytest.mark.parametrize("victim", ["caller", "new rank"])
 def test_a_rank_that_dies_late_in_the_call_is_a_failed_member(start, victim):
     job = start(ranks=5, machines=3)
@@ -296,7 +399,6 @@ def test_a_death_in_a_background_save_is_never_taken_for_a_cut(mpi):
 
 
 @pytest.mark.whole_cores
-@pytest.mark.xfail(reason="a known issue, and a race", raises=AssertionError, strict=False)
 def test_the_news_of_a_death_waits_for_no_probe(mpi):
     """A probe comes after 0.5 s, and would hold up one round in twenty."""
     output = mpi.run("spawning/storm", "storm", "keep=1", "rounds=200", ranks=6, machines=3).stdout

@@ -63,5 +63,18 @@ TEST(Address, EitherVersionSurvivesTheFormForSocketCalls) {
   EXPECT_FALSE(Ip::parse("10.1.2"));
 }
 
+TEST(Directory, ShowsNewRanksOnlyOnceThereIsRoomForThem) {
+  const Job job{.machines = {{"only"}}, .machine_of = {0, 0}};
+  Directory directory(job);
+  std::size_t room = 0;
+  directory.add_world({.slots = {{0, SlotId{}, 2}}}, [&](WorldId world) {
+    room = directory.world(world).end;
+    EXPECT_EQ(directory.ranks_to_come(), room);
+    EXPECT_FALSE(directory.is_on(2, 0));
+  });
+  EXPECT_EQ(room, 4);
+  EXPECT_TRUE(directory.is_on(3, 0));
+}
+
 }  // namespace
 }  // namespace tidelock

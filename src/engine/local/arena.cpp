@@ -70,7 +70,7 @@ void Arena::place_rank_table(std::uint64_t offset, std::size_t room) {
 // A rank may go on reading a table that has been outgrown, so that stays as it is.
 void Arena::add_ranks(const Directory& directory) {
   const std::lock_guard lock(rank_table_mutex_);
-  const auto total = static_cast<Rank>(directory.ranks());
+  const auto total = static_cast<Rank>(directory.ranks_to_come());
   if (total * sizeof(wire::RankEntry) > rank_table_.size()) {
     const std::uint64_t bytes = whole_pages(2 * sizeof(wire::RankEntry) * total);
     const std::optional<std::uint64_t> offset = page().take_shared(bytes);

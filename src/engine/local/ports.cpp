@@ -35,7 +35,7 @@ void Ports::open(Rank rank) {
 void Ports::add_ranks() {
   const auto first = static_cast<Rank>(by_rank_.size());
   arena_.add_ranks(directory_);
-  by_rank_.grow_to(directory_.ranks());
+  by_rank_.grow_to(directory_.ranks_to_come());
   for (Rank rank = first; rank < by_rank_.size(); ++rank) {
     try {
       if (directory_.machine_of(rank) == self_) open(rank);

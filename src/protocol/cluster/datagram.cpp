@@ -54,9 +54,8 @@ void fields(auto& io, Is<NewsItem> auto& s) {
 }
 void fields(auto& io, Is<NewsBatch> auto& s) { io(s.first, s.items, s.end, s.machines); }
 void fields(auto& io, Is<LostMachine> auto& s) { io(s.machine, s.expelled); }
-void fields(auto& io, Is<OutlivedLosses> auto& s) {
-  io(s.final_count, s.failed_ranks, s.absent_count, s.final, s.absent, s.lacks_one);
-}
+void fields(auto& io, Is<OutlivedLosses::Share> auto& s) { io(s.failed_ranks, s.lacks_one); }
+void fields(auto& io, Is<OutlivedLosses> auto& s) { io(s.shares, s.final, s.absent); }
 void fields(auto& io, Is<WorldProgress> auto& s) {
   io(s.initialized, s.tolerant, s.noticed, s.any_survivor, s.exit_machine, s.exit_code, s.any_lost,
      s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine, s.window_handler,
@@ -293,7 +292,7 @@ void fit_crashed(MachineSet& crashed, std::size_t machines) {
 
 void fit(WorldProgress& progress, std::size_t machines) {
   resize_all(machines, progress.finalized, progress.ended);
-  if (auto& outlived = progress.outlived) resize_all(machines, outlived->final, outlived->absent);
+  if (progress.outlived) progress.outlived->resize(machines);
 }
 
 void fit(WorldReport& report, std::size_t machines) { fit(report.progress, machines); }

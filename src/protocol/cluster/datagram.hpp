@@ -105,7 +105,7 @@ struct View {
 struct NewsItem {
   enum class Kind : std::uint8_t {
     kCrashed,     // subject: the machine
-    kRankFailed,  // a RankEnd. detail: `finalizing` above its wait status; version: `owed`
+    kRankFailed,  // a RankEnd. detail: its two flags above its wait status; version: `owed`
     kRevoked,     // subject: the family of worlds that uses it; detail: the context
     kStall,       // subject: the complainant; detail: the other machine above a version;
                   // version: 1 if the two have never connected
@@ -148,17 +148,27 @@ struct LostMachine {
   friend auto operator<=>(const LostMachine&, const LostMachine&) = default;
 };
 
-// What a machine knew to be lost when a survivor there left the job. The order ranks more knowledge
-// higher.
+// What their machines knew to be lost when survivors left the job: see outlived.hpp. A packet has
+// no room for a count for each machine, so those of a large job take turns at kShares of them.
 struct OutlivedLosses {
-  std::uint32_t final_count = 0;
-  std::uint32_t failed_ranks = 0;  // of the first world's family, on machines that were not final
-  std::uint32_t absent_count = 0;
-  MachineSet final;
-  MachineSet absent;       // final or silent
-  bool lacks_one = false;  // as some machine found at its end
+  static constexpr std::size_t kShares = 64;
 
-  friend std::weak_ordering operator<=>(const OutlivedLosses&, const OutlivedLosses&) = default;
+  struct Share {
+    std::uint32_t failed_ranks = 0;  // of the first world's family, on machines that were not final
+    bool lacks_one = false;          // as some machine found at its end
+
+    friend bool operator==(const Share&, const Share&) = default;
+  };
+
+  std::vector<Share> shares;
+  MachineSet final;
+  MachineSet absent;  // final or silent
+
+  void resize(std::size_t machines) {
+    shares.resize(std::min(machines, kShares));
+    resize_all(machines, final, absent);
+  }
+  friend bool operator==(const OutlivedLosses&, const OutlivedLosses&) = default;
 };
 
 // The progress of one world. Two of these merge to the same result in either order.
@@ -179,7 +189,7 @@ struct WorldProgress {
   bool communicates = false;
   bool worlds_abandoned = false;  // by a machine that has ended without a majority to end them
   MachineSet leftovers;           // whose ranks left processes running; only as long as it must be
-  std::optional<OutlivedLosses> outlived;  // by the last survivor that has noticed a failure
+  std::optional<OutlivedLosses> outlived;  // by the survivors that have noticed a failure
 
   friend bool operator==(const WorldProgress&, const WorldProgress&) = default;
 };

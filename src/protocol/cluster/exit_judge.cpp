@@ -10,6 +10,7 @@
 
 #include "base/format.hpp"
 #include "base/tree.hpp"
+#include "protocol/cluster/outlived.hpp"
 
 namespace tidelock::protocol::cluster {
 namespace {
@@ -58,7 +59,7 @@ ExitJudge::ExitJudge(const Directory& directory, WorldId world, MachineId self)
 // MPI_Finalize need not wait for a machine that came after the world.
 void ExitJudge::grow(std::size_t machines) {
   resize_all(machines, has_ranks_, progress_.ended, lost_by_later_worlds_);
-  if (auto& outlived = progress_.outlived) resize_all(machines, outlived->final, outlived->absent);
+  if (progress_.outlived) progress_.outlived->resize(machines);
   progress_.finalized.resize(machines, true);
 }
 
@@ -137,7 +138,11 @@ void ExitJudge::note_late_end(const RankEnd& end) {
 }
 
 void ExitJudge::note_outlived(const std::optional<OutlivedLosses>& losses) {
-  if (progress_.outlived < losses) progress_.outlived = losses;
+  if (!progress_.outlived) {
+    progress_.outlived = losses;
+  } else if (losses) {
+    cluster::merge(*progress_.outlived, *losses);
+  }
 }
 
 void ExitJudge::count_failure(Rank rank) { ++failures_[directory_.machine_of(rank)]; }
@@ -146,26 +151,19 @@ void ExitJudge::count_lost_machines(const ExitJudge& later, const MachineSet& fi
   lost_by_later_worlds_ |= later.lost_machines(final);
 }
 
-std::uint32_t ExitJudge::failures_outside(const MachineSet& machines) const {
-  std::uint32_t sum = 0;
-  for (const auto& [machine, count] : failures_) sum += machines[machine] ? 0 : count;
-  return sum;
+OutlivedLosses ExitJudge::losses_so_far(const MachineSet& final, const MachineSet& absent) const {
+  return outlive({failures_, absent}, final);
 }
 
-// Failures on final machines are left out, since a machine that joins may never hear of those.
-OutlivedLosses ExitJudge::losses_so_far(const MachineSet& final, const MachineSet& absent) const {
-  return {.final_count = static_cast<std::uint32_t>(final.count()),
-          .failed_ranks = failures_outside(final),
-          .absent_count = static_cast<std::uint32_t>(absent.count()),
-          .final = final,
-          .absent = absent};
+std::optional<OutlivedLosses> ExitJudge::checked_outlived(const MachineSet& final) const {
+  if (!progress_.outlived) return std::nullopt;
+  return checked_against(*progress_.outlived,
+                         {failures_, lost_machines(final) | lost_by_later_worlds_});
 }
 
 bool ExitJudge::has_outlived_all(const MachineSet& final) const {
-  const std::optional<OutlivedLosses>& outlived = progress_.outlived;
-  return outlived && !outlived->lacks_one &&
-         failures_outside(outlived->final) <= outlived->failed_ranks &&
-         (lost_machines(final) | lost_by_later_worlds_).is_subset_of(outlived->absent);
+  const std::optional<OutlivedLosses> outlived = checked_outlived(final);
+  return outlived && std::ranges::none_of(outlived->shares, &OutlivedLosses::Share::lacks_one);
 }
 
 bool ExitJudge::makes_losses_good(const MachineSet& final) const {
@@ -177,7 +175,7 @@ bool ExitJudge::makes_losses_good(const MachineSet& final) const {
 void ExitJudge::note_ended(const MachineSet& final, const MachineSet& crashed) {
   if (progress_.ended.test_set(self_)) return;
   progress_.lost_machine = lost_machine(final, crashed);
-  if (progress_.outlived) progress_.outlived->lacks_one = !has_outlived_all(final);
+  progress_.outlived = checked_outlived(final);
 }
 
 bool ExitJudge::is_failure(const RankEnd& end) const {

@@ -69,7 +69,7 @@ class ExitJudge {
 
  private:
   bool has_outlived_all(const MachineSet& final) const;
-  std::uint32_t failures_outside(const MachineSet& machines) const;
+  std::optional<OutlivedLosses> checked_outlived(const MachineSet& final) const;
   MachineSet lost_machines(const MachineSet& final) const;
   std::optional<LostMachine> lost_machine(const MachineSet& final, const MachineSet& crashed) const;
   std::optional<Verdict> loss(const MachineSet& final, const MachineSet& crashed) const;

@@ -155,9 +155,12 @@ void LaterWorlds::set_progress(const LocalProgress& progress) {
   world->must_report |= world->watch.judge.progress() != before || world->attempt != attempt_before;
 }
 
-void LaterWorlds::own_rank_failed(const RankEnd& end) {
+void LaterWorlds::own_rank_failed(RankEnd end) {
   rank_failed(end);
-  if (World* world = change(directory_.world_of(end.rank))) world->watch.announce_later(end);
+  World* world = change(directory_.world_of(end.rank));
+  if (world == nullptr) return;
+  end.called_off = world->called_off || (world->abort && world->abort->status == 0);
+  world->watch.announce_later(end);
 }
 
 void LaterWorlds::note_late_end(const RankEnd& end) {
@@ -212,7 +215,8 @@ void LaterWorlds::start(const WorldStart& start, std::set<Place>& taken) {
   });
   if (start.size == 0 ? has_rival : size < start.size) return;
   for_each_place(granted, [&](Place place) { taken.insert(place); });
-  const WorldId id = directory_.add_world(granted);
+  const WorldId id =
+      directory_.add_world(granted, [this](WorldId added) { host_.make_room_for_world(added); });
   tokens_.emplace(start.token, id);
   const WorldEntry& entry = directory_.world(id);
   for (Rank rank = entry.first; rank < entry.end; ++rank) slots_.give_to(rank);

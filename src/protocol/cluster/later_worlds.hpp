@@ -44,7 +44,7 @@ class LaterWorlds {
   void request(const WorldRequest& request, Time now);
   void call_off(std::uint64_t token);
   void set_progress(const LocalProgress& progress);
-  void own_rank_failed(const RankEnd& end);
+  void own_rank_failed(RankEnd end);
   void note_late_end(const RankEnd& end);
   void note_outlived(WorldId id, const OutlivedLosses& losses);
   void abort(WorldId id, const Verdict& verdict, Time now);

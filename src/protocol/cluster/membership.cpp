@@ -109,9 +109,9 @@ struct Membership::Parts {
       calls.emplace_back([=, this] { host.rank_news({item.detail, item.subject, item.version}); });
       return;
     }
-    const RankEnd end{item.subject, static_cast<std::int32_t>(item.detail), item.detail >> 32 != 0,
-                      item.version};
-    if (!end.finalizing && directory.family_of(end.rank) == kFirstWorld) {
+    const RankEnd end{item.subject, static_cast<std::int32_t>(item.detail),
+                      (item.detail >> 32 & 1) != 0, item.version, (item.detail >> 33 & 1) != 0};
+    if (!end.finalizing && !end.called_off && directory.family_of(end.rank) == kFirstWorld) {
       first.judge.count_failure(end.rank);
     }
     later.rank_failed(end);

@@ -35,7 +35,8 @@ struct RankEnd {
   Rank rank = 0;
   std::int32_t wait_status = 0;  // as from waitpid
   bool finalizing = false;
-  std::uint32_t owed = 0;  // the bits of the machines that may lack some of its last records
+  std::uint32_t owed = 0;   // the bits of the machines that may lack some of its last records
+  bool called_off = false;  // its world was, so it has done no work and is no loss
 };
 
 // The state of this machine's ranks of one world. Every field only ever moves away from its
@@ -120,6 +121,8 @@ class Membership {
     // Asks for join_round(), once the host has acted on every earlier call: see cluster::Rounds.
     virtual void round_due() {}
 
+    // Comes before the directory counts the world's ranks. It may not call back.
+    virtual void make_room_for_world(WorldId /*world*/) {}
     // Every machine is told of the same worlds and verdicts, in the same order. The world is in the
     // directory already. `missed` is empty unless it has ranks here.
     virtual void world_added(WorldId /*world*/, const EarlierNews& /*missed*/) {}

@@ -26,8 +26,8 @@ void WorldWatch::rank_failed(const RankEnd& end) {
 void WorldWatch::announce_failures(Gossip& gossip, Time now) {
   std::erase_if(unannounced_, [&](const RankEnd& end) {
     if (!judge.is_failure(end)) return false;
-    const auto how =
-        std::uint64_t{end.finalizing} << 32 | static_cast<std::uint32_t>(end.wait_status);
+    const auto how = std::uint64_t{end.called_off} << 33 | std::uint64_t{end.finalizing} << 32 |
+                     static_cast<std::uint32_t>(end.wait_status);
     gossip.learn({NewsItem::Kind::kRankFailed, end.rank, how, end.owed}, now);
     return true;
   });
