@@ -166,9 +166,10 @@ void Machine::rank_stopped(Rank rank) {
 void Machine::rank_continued(Rank rank) {
   LocalRank& continued = local(rank);
   continued.stopped_since.reset();
-  announce_pause(continued, false);
+  // Targets first, so that whatever the rank sends after the news finds it running there.
   if (std::exchange(continued.paused, false))
     data_.origins().tell_targets(turn_, rank, Condition::kRunning);
+  announce_pause(continued, false);
 }
 
 void Machine::rank_ended(Rank rank, int wait_status) {

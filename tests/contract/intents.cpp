@@ -213,6 +213,11 @@ CASE(a_deadlock_with_an_overtaken_rank_ends) {
   if (me == holder) {
     hold(window, true, kBystander);
     inject(me, "pause");
+    await("running");
+    Cell own = kUntouched;
+    CHECK_MPI(window.get(kBystander, 0, &own));
+    CHECK_MPI(window.flush(kBystander));
+    cue("running at its target");  // which would otherwise just take its lock away
     Cell value = kUntouched;
     window.get(kTarget, 0, &value);
     CHECK_CLASS(MPI_Win_unlock_all(window.win), MPIX_ERR_LOCK_LOST);
@@ -220,8 +225,11 @@ CASE(a_deadlock_with_an_overtaken_rank_ends) {
   } else if (me == next) {
     await("fault");
     window.hold(kTarget);
+    poll_until("its pause", [] { return state_of(holder) == MPIX_RANK_PAUSED; });
     const double woken = wake(holder, "pause");
     poll_until("its return", [] { return state_of(holder) == MPIX_RANK_LIVE; });
+    cue("running");
+    await("running at its target");
     window.hold(kBystander);
     CHECK_WITHIN(kBound, woken);
     CHECK_MPI(window.unlock(kBystander));
