@@ -1,7 +1,5 @@
 # A dead rank's put replaces a write through another window
 
-It is fixed for the windows of one rank, and **open** for those of two ranks over the same shared memory.
-
 **Found by** a model, in [the trials of conflicting writes](../checks/shared-writes.md).
 
 **How it shows.** A rank reads in a file that a far rank has died. It writes a value through a second window over the same bytes, and flushes. The dead rank's delayed put then replaces the value, even if the second window was locked exclusively after the news.
@@ -32,8 +30,8 @@ It is fixed for the windows of one rank, and **open** for those of two ranks ove
 | The region is detached after the write | A dynamic window counts for every address between the lowest and the highest that it has ever had |
 | The owner stores under a dynamic window's lock, and nothing was ever put through that | A far write looks at the rank's dynamic windows even if it knows of no overlap. A program with both kinds of window may so ask in vain |
 | The other window's epoch has no lock | [Such writes are dated](told-in-fence.md) |
-| The other window is another rank's | **Open.** Each rank's server has its own mutex, so dates in `engine::Exposures` would need one lock round the check and the write, and the other rank's gate would have to stay shut. That is the next thing to try |
+| The other window is another rank's | [Such windows take turns](../turns-of-aliases.md) |
 
 A plain store under a lock that was taken before the news cannot be protected. That lock keeps nobody out of the first window, so [the argument for shared locks](told-in-epoch.md) holds.
 
-**Tests.** `epochs/told_in_epoch` with `overlap`, `epochs/told_in_other_epoch`, whose `neighbour` is expected to fail, `epochs/hot_overlap`, and three cases of `ServerTest`. The simulator has no overlapping windows.
+**Tests.** `epochs/told_in_epoch` with `overlap`, `epochs/told_in_other_epoch`, `epochs/hot_overlap`, and six cases of `ServerTest`. The simulator has no overlapping windows.

@@ -139,6 +139,7 @@ class Bench final : Server::Host {
   Time lease_time() override { return {}; }
   Time wanted_at(Rank, Time needed) override { return needed; }
   bool leased(Rank) override { return true; }
+  Aliases& aliases() override { return aliases_; }
   void depend_on(Rank) override {}
   void lock_event(const LockEvent&) override {}
 
@@ -149,6 +150,7 @@ class Bench final : Server::Host {
   std::vector<std::byte> body_;
   std::vector<wire::Report> reports_;
   Time now_ = 1s;
+  Aliases aliases_{[] {}};
   Server server_{*this, now_, 100ms};
 };
 

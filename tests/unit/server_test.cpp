@@ -19,6 +19,11 @@ class ServerTest : public testing::Test, Server::Host {
   struct Plain final : Memory {
     explicit Plain(std::byte* bytes) : Memory(bytes) {}
   };
+  struct Alias final : Memory {
+    explicit Alias(std::byte* bytes) : Memory(bytes) {}
+    bool is_exposed_elsewhere() const override { return true; }
+    std::uint64_t alias_changes() override { return 1; }
+  };
 
   void expose(ContextId window) {
     server.expose(0, {.window = window, .size = std::ssize(bytes)},
@@ -36,6 +41,21 @@ class ServerTest : public testing::Test, Server::Host {
     silent = 1;
     last_echo = now;
     later();
+  }
+
+  // The same, but windows 1 and 2 are aliases of the same bytes.
+  void alias_with_silent_rank() {
+    for (const ContextId window : {1, 2})
+      server.expose(0, {.window = window, .size = 64}, std::make_unique<Alias>(bytes.data()));
+    lock(1, 1, Mode::kShared);
+    silent = 1;
+    last_echo = now;
+    later();
+  }
+  // What the host does between two deliveries.
+  void settle() {
+    for (server.open_gates(); std::exchange(is_round_due, false); server.open_gates())
+      turns.make_round([&](auto method) { (server.*method)(); });
   }
 
   template <wire::Plain Body>
@@ -101,6 +121,7 @@ class ServerTest : public testing::Test, Server::Host {
     return silent == origin ? last_echo : now;
   }
   bool leased(Rank /*origin*/) override { return true; }
+  Aliases& aliases() override { return turns; }
   void depend_on(Rank /*origin*/) override {}
   void lock_event(const LockEvent& /*event*/) override { ++events; }
 
@@ -112,6 +133,8 @@ class ServerTest : public testing::Test, Server::Host {
   std::optional<Rank> silent;  // its machine, which has it alone
   Time last_echo = kLongAgo;   // from there
   Time now{};
+  bool is_round_due = false;
+  Aliases turns{[this] { is_round_due = true; }};
   Server server{*this, now, 0s};
 };
 
@@ -510,6 +533,52 @@ TEST_F(ServerTest, AQuestionKeepsLocksOutOfAnotherWindowButNotForLong) {
   now += 2s;
   server.tick();
   EXPECT_EQ(bytes[8], std::byte{3});
+}
+
+TEST_F(ServerTest, AWriteFollowsAnAliasOnlyIfItIsStillWantedAndIsNotOvertaken) {
+  alias_with_silent_rank();
+  lock(2, 2, Mode::kExclusive);
+  put(2, 2, {0, 8});
+  put(1, 1, {0, 8});
+  settle();
+  last_echo = now;
+  later();
+  add(2, 2, {0, 8});
+  settle();
+  EXPECT_EQ(bytes[0], std::byte{2});
+  server.retry();
+  settle();
+  EXPECT_EQ(bytes[0], std::byte{3});
+  put(1, 1, {0, 8});
+  settle();
+  EXPECT_EQ(bytes[0], std::byte{3});
+}
+
+TEST_F(ServerTest, AQuestionKeepsLocksOutOfAnAliasButNotForLong) {
+  alias_with_silent_rank();
+  put(1, 1, {0, 8});
+  settle();
+  lock(2, 2, Mode::kShared);
+  sync(2, 2, Purpose::kFlush);
+  settle();
+  EXPECT_EQ(sent(Kind::kAck), 0);
+  now += 2s;
+  server.tick();
+  settle();
+  EXPECT_EQ(sent(Kind::kAck), 1);
+  EXPECT_EQ(bytes[0], std::byte{0});
+}
+
+TEST_F(ServerTest, AnAliasThatIsFreedPassesItsTurnOn) {
+  alias_with_silent_rank();
+  put(1, 1, {0, 8});
+  settle();
+  lock(2, 2, Mode::kShared);
+  put(2, 2, {0, 8});
+  EXPECT_EQ(bytes[0], std::byte{0});
+  server.withdraw(0, 1);
+  settle();
+  EXPECT_EQ(bytes[0], std::byte{2});
 }
 
 TEST_F(ServerTest, AWriteFollowsAFreedWindowOnlyIfItIsStillWanted) {

@@ -55,18 +55,31 @@ void DynamicMemory::publish_survey() {
   log().surveyed = surveyed_;
 }
 
-// Surveys take at most a tenth of the time, however often regions change.
-bool DynamicMemory::may_stall() {
+void DynamicMemory::look_for_aliases() {
   const std::uint64_t written = log().written.load();
-  if (written != surveyed_ && read_clock() >= next_survey_) {
-    const Time began = read_clock();
-    survey();
-    expose_shared_regions();
-    surveyed_ = written;
-    publish_survey();
-    next_survey_ = began + std::min(10 * (read_clock() - began), Time(100ms));
-  }
+  if (written == surveyed_) return;
+  const Time began = read_clock();
+  survey();
+  expose_shared_regions();
+  surveyed_ = written;
+  publish_survey();
+  next_survey_ = began + std::min(10 * (read_clock() - began), Time(100ms));
+}
+
+// These surveys take at most a tenth of the time, however often regions change.
+void DynamicMemory::survey_if_due() {
+  if (log().written.load() != surveyed_ && read_clock() >= next_survey_) look_for_aliases();
+}
+
+bool DynamicMemory::may_stall() {
+  survey_if_due();
   return files().meet(0, UINT64_MAX);
+}
+
+std::uint64_t DynamicMemory::alias_changes() {
+  survey_if_due();
+  has_attached({});
+  return ProcessMemory::alias_changes();
 }
 
 template <class Transfer>

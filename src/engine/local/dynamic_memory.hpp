@@ -11,16 +11,22 @@ class DynamicMemory final : public ProcessMemory {
  public:
   DynamicMemory(Gates& gates, Exposures& exposures, RankPort& owner, const wire::Expose& window,
                 Mapping log)
-      : ProcessMemory(gates, exposures, owner, window, 0, 0), log_(std::move(log)) {}
+      : ProcessMemory(gates, exposures, owner, window, 0, 0), log_(std::move(log)) {
+    follow(&this->log().written);
+  }
+  ~DynamicMemory() override { follow(nullptr); }
 
   bool has_attached(std::span<const Run> runs) override;
   Stretch region_from(std::int64_t offset) override;
   Stretch ever_exposed() override;
   bool may_stall() override;
+  std::uint64_t alias_changes() override;
+  void look_for_aliases() override;
 
  private:
   Result load_unmapped(std::span<const Run> runs, std::byte* packed) override;
   Moved store_unmapped(std::span<const Run> runs, const std::byte* packed) override;
+  void survey_if_due();
   void publish_survey();
   wire::RegionLog& log() const { return *log_.as<wire::RegionLog>(); }
   void expose_shared_regions();

@@ -6,9 +6,11 @@
 
 namespace tidelock::protocol::data {
 
-LocalRank::LocalRank(const ServerSupport& its_support, intent::LocalWriters& its_writers, Rank id)
+LocalRank::LocalRank(const ServerSupport& its_support, intent::LocalWriters& its_writers,
+                     Aliases& its_aliases, Rank id)
     : support(its_support),
       writers(its_writers),
+      machines_aliases(its_aliases),
       rank(id),
       touched(support.context.directory.machines()),
       server(*this, now, support.context.directory.start().hold_limit) {}

@@ -23,7 +23,8 @@ struct ServerSupport {
 };
 
 struct LocalRank final : Server::Host {
-  LocalRank(const ServerSupport& its_support, intent::LocalWriters& its_writers, Rank id);
+  LocalRank(const ServerSupport& its_support, intent::LocalWriters& its_writers,
+            Aliases& its_aliases, Rank id);
 
   std::byte* send(const wire::Header& header) override;
   bool has_room(Rank origin, std::uint64_t& place) override;
@@ -43,6 +44,7 @@ struct LocalRank final : Server::Host {
   Buffer take_mail() override;
   wire::IntentSlot* intent_slot(std::size_t slot) override;
   intent::LocalWriters* local_writers() override { return &writers; }
+  Aliases& aliases() override { return machines_aliases; }
 
   // These two need the outbox locked.
   bool has_touched(MachineId machine) const { return machine < touched.size() && touched[machine]; }
@@ -55,6 +57,7 @@ struct LocalRank final : Server::Host {
 
   const ServerSupport support;
   intent::LocalWriters& writers;
+  Aliases& machines_aliases;
   const Rank rank;
 
   alignas(wire::kCacheLine) Mutex outbox_mutex;

@@ -11,11 +11,18 @@ LocalRanks::LocalRanks(const ServerSupport& support, Handlers& handlers, Chores&
   handlers.mail.add(wire::Kind::kIntent, std::bind_front(&LocalRanks::mail_server, this));
 }
 
+void LocalRanks::call_round_of_aliases() {
+  chores_.add([this](Turn& turn) {
+    if (context_.expelled) return;
+    aliases_.make_round([&](auto method) { each_server(turn, method); });
+  });
+}
+
 void LocalRanks::add_ranks(std::size_t total) {
   const std::lock_guard lock(service_mutex_);
   by_rank_.grow_to(total, [&](Rank rank, std::atomic<LocalRank*>& entry) {
     if (!context_.is_local(rank)) return;
-    entry = &entries_.try_emplace(rank, support_, writers_, rank).first->second;
+    entry = &entries_.try_emplace(rank, support_, writers_, aliases_, rank).first->second;
     put_in_service(*entry);
   });
 }

@@ -52,6 +52,7 @@ class LocalRanks {
   void publish(Turn& turn);
 
  private:
+  void call_round_of_aliases();
   void put_in_service(LocalRank& rank);
   void follow_idleness(LocalRank& target);
   void take_out_of_service(const LocalRank& rank);
@@ -62,6 +63,7 @@ class LocalRanks {
   const ServerSupport support_;
   Chores& chores_;
   intent::LocalWriters writers_;
+  Aliases aliases_{[this] { call_round_of_aliases(); }};
   Table<std::atomic<LocalRank*>> by_rank_;
   bool has_ended_ = false;               // worlds whose ranks are yet to be hidden
   std::map<Rank, LocalRank> for_ended_;  // that one entry

@@ -7,6 +7,7 @@
 #include "protocol/gate/gatekeeper.hpp"
 #include "protocol/rma/beginnings.hpp"
 #include "protocol/rma/ledger.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::protocol {
 
@@ -72,13 +73,14 @@ struct Epoch {
   Source source = kOwnMachine;
   // These six are on the lease clock.
   Time arrived_by = kLongAgo;
-  Time delivered_by = kLongAgo;   // its last record
-  Time acted_by = kLongAgo;       // its rank had issued all its accesses so far
-  Time wanted_at = kLongAgo;      // its machine had not given it up by then
-  Time conflict_by = kLongAgo;    // of the other holder's write for which its next one waits
-  Time held_since = Time::max();  // by a question about an overlapping window, its own or not
-  bool asked = false;             // for a later `wanted_at`, while it waited
-  bool waits_to_write = false;    // a write came before the grant
+  Time delivered_by = kLongAgo;     // its last record
+  Time acted_by = kLongAgo;         // its rank had issued all its accesses so far
+  Time wanted_at = kLongAgo;        // its machine had not given it up by then
+  Time conflict_by = kLongAgo;      // of the other holder's write for which its next one waits
+  std::uint64_t alias_changes = 0;  // as in Memory, when its oldest waiting write came
+  Time held_since = Time::max();    // by a question about an overlapping window, its own or not
+  bool asked = false;               // for a later `wanted_at`, while it waited
+  bool waits_to_write = false;      // a write came before the grant
   Share share;
 
   Buffer parked;          // records that came before the grant, or are held back
@@ -104,6 +106,9 @@ struct Epoch {
   }
 
   bool locks() const { return mode != wire::Mode::kActive; }
+  // Of a question to its origin. An echo is one round trip old when it comes, and the next takes
+  // another.
+  bool is_overdue(Time lease_time) const { return wanted_at < lease_time - 2 * timing::kLease; }
   bool exclusive() const { return mode == wire::Mode::kExclusive; }
   bool seated() const { return seat != Gatekeeper::kNobody; }
   bool in_queue() const { return locks() && state != State::kUnlocked; }

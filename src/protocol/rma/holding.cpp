@@ -26,7 +26,6 @@
 //
 // Nor may the server wait for a disk, so an operation on a mapped file waits for its pages.
 #include "protocol/rma/server.hpp"
-#include "protocol/timing.hpp"
 
 namespace tidelock::protocol {
 namespace {
@@ -51,11 +50,6 @@ bool may_write(const wire::Operation& operation) {
   const bool only_fetches =
       operation.action == Action::kGetAccumulate && operation.op == Operator::kNoOp;
   return operation.action != Action::kGet && operation.action != Action::kCheck && !only_fetches;
-}
-
-// An echo is one round trip old when it comes, and the next takes another.
-bool is_overdue(const Epoch& asked, Time lease_time) {
-  return asked.wanted_at < lease_time - 2 * timing::kLease;
 }
 
 bool has_pages(Epoch& epoch, const wire::Operation& header, Bytes body) {
@@ -94,7 +88,7 @@ bool Server::may_follow_holders(Epoch& epoch, const wire::Operation& header, Byt
   if (was_wanted_at(epoch, needed)) return true;
   const Time before = std::exchange(epoch.conflict_by, needed);
   if (before != kLongAgo && before < needed && !epoch.as_asked_again.is_linked() &&
-      !is_overdue(epoch, host_.lease_time())) {
+      !epoch.is_overdue(host_.lease_time())) {
     target.asked_again.push_back(epoch);
   }
   return false;
@@ -142,7 +136,7 @@ const Epoch* Server::first_asked_for_overlap(const Target& target) {
   if (!target.may_overlap() || asked_for_overlap_.empty()) return nullptr;
   const Time now = host_.lease_time();
   for (const Epoch& asked : asked_for_overlap_) {
-    if (asked.target->rank == target.rank && !is_overdue(asked, now)) return &asked;
+    if (asked.target->rank == target.rank && !asked.is_overdue(now)) return &asked;
   }
   return nullptr;
 }
@@ -179,6 +173,10 @@ bool Server::may_send(Rank origin, Share& share) {
 Target::Held* Server::line_for(Epoch& epoch, const wire::Record& request) {
   const auto operation = operation_in(request);
   if (!operation || epoch.state != Epoch::State::kHeld || epoch.unseen != 0) return nullptr;
+  if (may_write(*operation) && !may_follow_aliases(epoch)) {
+    epoch.last_served = now_;
+    return &epoch.target->backed_up;
+  }
   if (may_write(*operation) && !is_still_wanted(epoch, true)) {
     // Silence ends no epoch without a lock, so such a one keeps locks out only while it is leased.
     const bool bars = epoch.locks() || host_.leased(epoch.origin);
@@ -225,7 +223,7 @@ bool Server::hold_back(Epoch& epoch, const wire::Record& request) {
 }
 
 void Server::resume_held(Target& target) {
-  while (!target.asked_again.empty() && is_overdue(target.asked_again.front(), host_.lease_time()))
+  while (!target.asked_again.empty() && target.asked_again.front().is_overdue(host_.lease_time()))
     target.asked_again.pop_front();
   Target::Held due;
   due.splice(due.end(), target.unsure);

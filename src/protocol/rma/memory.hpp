@@ -46,6 +46,10 @@ class Memory {
   // Whether some of its bytes are or were in a window that this server cannot compare with it:
   // another rank's, or one over a second mapping of them.
   virtual bool is_exposed_elsewhere() const { return false; }
+  // Grows whenever the machine may have got more such windows. It is 0 if none can have its bytes.
+  virtual std::uint64_t alias_changes() { return 0; }
+  // They are all known once every window has had this call.
+  virtual void look_for_aliases() {}
 
   // Whether these bytes are known to be zeros that take no memory, as they would once read.
   virtual bool is_hole(std::int64_t /*offset*/, std::int64_t /*length*/) const { return false; }

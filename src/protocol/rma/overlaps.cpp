@@ -30,6 +30,7 @@ void Server::add_footprint(Target& target, const wire::Expose& window) {
 }
 
 void Server::remove_footprint(Target& target) {
+  if (target.is_aliased) host_.aliases().forget(target);
   const auto place = std::ranges::find(footprints_, &target, &Footprint::target);
   if (place == footprints_.end()) return;
   const Stretch mine = std::exchange(*place, footprints_.back()).bytes;

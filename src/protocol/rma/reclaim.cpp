@@ -20,6 +20,7 @@ void Server::withdraw(Rank rank, ContextId window) {
   const auto found = targets_.find({rank, window});
   if (found == targets_.end()) return;
   evict(found->second, Ending::kLockLost);
+  if (!found->second.lost) found->second.memory->look_for_aliases();
   remove_footprint(found->second);
   targets_.erase(found);
 }

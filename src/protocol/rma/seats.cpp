@@ -196,12 +196,12 @@ void Server::offer_seats(Target& target) {
 void Server::open_shut_gates() {
   for (; !shut_.empty(); shut_.pop_front()) {
     Target& target = shut_.front();
-    if (target.seats_wanted) offer_seats(target);
+    if (target.seats_wanted && !target.is_aliased) offer_seats(target);
     LockQueue& lock = target.lock;
     const bool strangers = lock.holding() > target.seated.size() || !target.unsure.empty() ||
-                           first_asked_for_overlap(target) != nullptr;
+                           target.is_aliased || first_asked_for_overlap(target) != nullptr;
     const bool queue = lock.waiting() > 0;
-    const bool is_simple = target.is_simple() && target.asked_again.empty();
+    const bool is_simple = target.is_simple() && target.asked_again.empty() && !target.is_aliased;
     const Stretch for_engine = is_simple ? Stretch() : only_for_engine(target);
     target.may_have_written |= for_engine.begin != Stretch::everything().begin;
     target.gate->open({

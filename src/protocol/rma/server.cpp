@@ -32,6 +32,7 @@ bool Server::expose(Rank rank, const wire::Expose& window, std::unique_ptr<Memor
   target.unit = window.unit;
   target.bounds = Bounds(window.size);
   target.memory = std::move(memory);
+  target.is_aliased = target.memory->is_exposed_elsewhere() && host_.aliases().are_wanted();
   add_footprint(target, window);
   return true;
 }
@@ -118,7 +119,7 @@ void Server::handle(const wire::Record& request, Arrival arrival) {
     if (epoch->applied) epoch->arrived_whole = false;
     epoch->delivered_by = host_.lease_time();
   }
-  if (!epoch->as_held.is_linked()) epoch->held_since = Time::max();
+  if (!epoch->as_held.is_linked()) epoch->held_since = Time::max(), epoch->alias_changes = 0;
   if (epoch->remote) {
     if (request.header.kind == Kind::kOperation) epoch->acted_by = epoch->delivered_by;
   } else if (request.header.kind == Kind::kSync) {
@@ -197,7 +198,7 @@ void Server::grant_waiters(Target& target) {
     if (epoch.from->paused || (epoch.direct && awaits_digests(target))) return false;
     const Epoch* asked = first_asked_for_overlap(target);
     if ((asked == nullptr || epoch.arrived_by < asked->held_since) && host_.leased(epoch.origin) &&
-        (!epoch.exclusive() || is_still_wanted(epoch, epoch.waits_to_write))) {
+        (!epoch.exclusive() || is_still_wanted(epoch, epoch.waits_to_write)) && has_turn(target)) {
       return true;
     }
     defer(target);
@@ -407,6 +408,7 @@ void Server::leave_queue(Epoch& epoch) {
   Target& target = *epoch.target;
   target.lock.remove(epoch);
   if (epoch.state != Epoch::State::kWaiting) target.released.note(epoch.source, epoch.acted_by);
+  if (target.is_aliased && epoch.state != Epoch::State::kWaiting) host_.aliases().interrupt(target);
   if (target.lock.holding() == 0) target.shared_writes.move_to(target.released);
   if (epoch.direct) target.comparison_after_stores = target.digests.next_comparison();
 }

@@ -2,8 +2,8 @@
 // happen here, one after another, which is what makes fencing exact. server.cpp has the life of a
 // healthy epoch, reclaim.cpp what faults do to it, queries.cpp what others may ask, seats.cpp what
 // local ranks do through gates, holding.cpp why records wait, writes.cpp how writes are
-// recorded, overlaps.cpp windows that share bytes, plain_stores.cpp the writes that nobody records,
-// and slices.cpp the jobs that are too long for one call.
+// recorded, overlaps.cpp and alias_turns.cpp windows that share bytes, plain_stores.cpp the writes
+// that nobody records, and slices.cpp the jobs that are too long for one call.
 #pragma once
 
 #include <boost/container_hash/hash.hpp>
@@ -12,6 +12,7 @@
 #include <unordered_map>
 
 #include "protocol/intent/keepers.hpp"
+#include "protocol/rma/aliases.hpp"
 #include "protocol/rma/operation.hpp"
 #include "protocol/rma/target.hpp"
 #include "wire/control.hpp"
@@ -33,6 +34,7 @@ class Server {
     virtual bool leased(Rank origin) = 0;
     // Whether a local origin's process is ending. origin_changed() then follows.
     virtual bool is_dying(Rank /*origin*/) { return false; }
+    virtual Aliases& aliases() = 0;
 
    protected:
     ~Host() = default;
@@ -68,7 +70,11 @@ class Server {
   // Whatever touches a target shuts its gate. The host calls this before it turns to other things.
   void open_gates() {
     if (!shut_.empty()) open_shut_gates();
+    if (!in_line_.empty()) pass_turns_on();
   }
+  // For a round of Aliases.
+  void look_for_aliases();
+  void mark_aliases();
 
   void origin_changed(Rank origin, wire::Condition condition);
   // The origin has failed, but its last records may be on their way. None of them is applied, and
@@ -119,7 +125,7 @@ class Server {
   bool synchronize(Epoch& epoch, const wire::Sync& sync);
   Time exclusive_until(const Target& target);
   bool refuse(Epoch& epoch);
-  static void leave_queue(Epoch& epoch);
+  void leave_queue(Epoch& epoch);
   void unlock(Epoch& epoch);
   void end(Epoch& epoch, wire::Ending ending);
   void close(Epoch& epoch);
@@ -230,6 +236,12 @@ class Server {
     }
   }
 
+  // alias_turns.cpp
+  bool may_follow_aliases(Epoch& writer);
+  bool has_turn(Target& target) { return !target.is_aliased || ask_for_turn(target); }
+  bool ask_for_turn(Target& target);
+  void pass_turns_on();
+
   // slices.cpp
   void schedule(Target& target);
   void defer(Target& target);
@@ -264,7 +276,8 @@ class Server {
       deferred_;                              // a grant or a record waits for word from its origin
   ListOf<Target, &Target::watched> watched_;  // contended
   ListOf<Target, &Target::gated> gated_;
-  ListOf<Target, &Target::shut> shut_;  // their gates
+  ListOf<Target, &Target::shut> shut_;        // their gates
+  ListOf<Target, &Target::in_line> in_line_;  // of aliases
   // Writers that wait for an echo on account of another window.
   ListOf<Epoch, &Epoch::as_asked_for_overlap> asked_for_overlap_;
   Effort allowance_ = kSlice;

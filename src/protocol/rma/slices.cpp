@@ -64,6 +64,7 @@ void Server::attend(Target& target) {
     if (allowance_ <= 0) return schedule(target);
     carry_out_doom(target.doomed.front());
   }
+  if (target.in_line.is_linked()) ask_for_turn(target);  // even if nobody needs it any more
   take_digests(target);
   resume_held(target);
   advance(target);

@@ -43,6 +43,9 @@ struct Target {
   bool wrote_last = false;        // of the windows that overlap it, so its gate may take writes
   bool may_have_written = false;  // since a write through one of those last looked
   bool may_overlap() const { return overlaps > 0 || is_dynamic || is_under_dynamic; }
+  bool is_aliased = false;  // it takes turns, as alias_turns.cpp says
+  bool has_turn = false;    // while it is in the line
+  Time aliases_used_by = kLongAgo;
   // Whether a write concerns nothing but its ledger.
   bool is_simple() const { return !may_overlap() && digests.empty(); }
 
@@ -82,6 +85,7 @@ struct Target {
   Hook watched;
   Hook gated;
   Hook shut;
+  Hook in_line;
 
   bool is_shut() const { return !gate || shut.is_linked(); }
 };

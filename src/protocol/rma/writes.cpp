@@ -77,7 +77,7 @@ void Server::record_restore(Target& target) {
 // Where the target's gate must take no write.
 Stretch Server::only_for_engine(Target& target) {
   bool is_all = !target.asked_again.empty() || (target.may_overlap() && !target.wrote_last) ||
-                first_asked_for_overlap(target) != nullptr;
+                target.is_aliased || first_asked_for_overlap(target) != nullptr;
   const Stretch mine = shifted({0, target.bounds.size()}, target.address);
   for_each_overlapping(target, [&](Target& other) {
     is_all |= other.ledger.unsaved().meets(shifted(mine, -other.address));

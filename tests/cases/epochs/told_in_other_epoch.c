@@ -5,7 +5,7 @@
 // store|detached: it is kTarget, and stores under the lock of a dynamic window over those bytes.
 // With "detached" it then detaches them. freed: the same through a created window, which it then
 // frees. neighbour: it is kNear, and puts through a window of its own over kTarget's shared
-// segment.
+// segment, or stores as a second argument says. With "late" it makes that window after the news.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -40,6 +40,7 @@ static void round_trip(MPI_Win win) {
 
 static void write_alone(long* word) {
   MPI_Win own;
+  if (has("late")) await_file("told");
   if (has("store") || has("detached")) {
     MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_SELF, &own);
     MPI_Win_attach(own, word, 8);
@@ -48,7 +49,8 @@ static void write_alone(long* word) {
   }
   await_file("told");
   MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, own);
-  has("neighbour") ? MPI_Put(&fresh, 1, MPI_LONG, 0, 0, 1, MPI_LONG, own) : (*word = fresh);
+  has("neighbour") && has("own") ? MPI_Put(&fresh, 1, MPI_LONG, 0, 0, 1, MPI_LONG, own)
+                                 : (*word = fresh);
   MPI_Win_unlock(0, own);
   if (has("detached")) MPI_Win_detach(own, word);
   if (has("freed")) MPI_Win_free(&own);

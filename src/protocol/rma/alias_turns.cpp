@@ -1,0 +1,60 @@
+// How a far write is kept behind the epochs of windows that this server cannot compare with its
+// own.
+//
+// From the first such write on, the machine's aliased windows take turns, and their gates take no
+// lock and no write. A window needs the turn to grant a lock or to apply a write. If another has
+// been used since its last turn, it counts as used until now, so its far writers are asked as
+// holding.cpp says. It keeps the turn until they have answered or are overdue.
+#include "protocol/rma/server.hpp"
+
+namespace tidelock::protocol {
+
+void Server::look_for_aliases() {
+  for (auto& [key, target] : targets_) {
+    if (!target.lost) target.memory->look_for_aliases();
+  }
+}
+
+void Server::mark_aliases() {
+  for (auto& [key, target] : targets_) {
+    if (target.is_aliased || !target.memory->is_exposed_elsewhere()) continue;
+    shut_gate(target);
+    target.is_aliased = true;
+  }
+}
+
+bool Server::may_follow_aliases(Epoch& writer) {
+  Target& target = *writer.target;
+  // Later changes do not count, or a rank that keeps attaching would hold the write up for ever.
+  std::uint64_t& changes = writer.alias_changes;
+  if (changes == 0 && writer.remote && writer.wanted_at != Time::max())
+    changes = target.memory->alias_changes();
+  return (changes == 0 || host_.aliases().has_found(changes)) && has_turn(target);
+}
+
+bool Server::ask_for_turn(Target& target) {
+  if (!target.in_line.is_linked()) in_line_.push_back(target);
+  const Aliases::Turn turn = host_.aliases().ask(target);
+  if (turn == Aliases::Turn::kLater) defer(target);
+  if (turn == Aliases::Turn::kAfterAnother)
+    target.released.note(kOwnMachine, target.aliases_used_by = host_.lease_time());
+  return target.has_turn = turn != Aliases::Turn::kLater;
+}
+
+void Server::pass_turns_on() {
+  const Time now = host_.lease_time();
+  for (auto place = in_line_.begin(); place != in_line_.end();) {
+    Target& target = *place++;
+    const auto is_asked = [&](const Epoch& epoch) {
+      return epoch.wanted_at < target.aliases_used_by && !epoch.is_overdue(now);
+    };
+    if (!target.has_turn || std::ranges::any_of(target.unsure, is_asked) ||
+        std::ranges::any_of(target.backed_up, is_asked)) {
+      continue;
+    }
+    target.in_line.unlink();
+    host_.aliases().pass_on(target);
+  }
+}
+
+}  // namespace tidelock::protocol

@@ -1,0 +1,64 @@
+#include "protocol/rma/aliases.hpp"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "protocol/rma/server.hpp"
+
+namespace tidelock::protocol {
+
+void Aliases::call_round() {
+  if (!std::exchange(is_round_due_, true)) call_round_();
+}
+
+void Aliases::make_round(const std::function<void(void (Server::*)())>& each_server) {
+  std::unique_lock lock(mutex_);
+  is_round_due_ = false;
+  if (const std::uint64_t wanted = wanted_; found_ < wanted) {
+    lock.unlock();
+    each_server(&Server::look_for_aliases);
+    each_server(&Server::mark_aliases);
+    lock.lock();
+    found_ = std::max(found_, wanted);
+    last_user_ = nullptr;
+  }
+  lock.unlock();
+  each_server(&Server::retry);
+}
+
+bool Aliases::has_found(std::uint64_t changes) {
+  const std::lock_guard lock(mutex_);
+  if (wanted_ < changes) wanted_ = changes, call_round();
+  return found_ >= changes;
+}
+
+bool Aliases::are_wanted() {
+  const std::lock_guard lock(mutex_);
+  return wanted_ != 0;
+}
+
+Aliases::Turn Aliases::ask(const Target& window) {
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::find(line_, &window) == line_.end()) line_.push_back(&window);
+  if (line_.front() != &window) return Turn::kLater;
+  return std::exchange(last_user_, &window) == &window ? Turn::kAgain : Turn::kAfterAnother;
+}
+
+void Aliases::pass_on(const Target& window) {
+  const std::lock_guard lock(mutex_);
+  if (std::erase(line_, &window) != 0 && !line_.empty()) call_round();
+}
+
+void Aliases::interrupt(const Target& window) {
+  const std::lock_guard lock(mutex_);
+  if (last_user_ != &window) last_user_ = nullptr;
+}
+
+void Aliases::forget(const Target& window) {
+  pass_on(window);
+  const std::lock_guard lock(mutex_);
+  last_user_ = nullptr;
+}
+
+}  // namespace tidelock::protocol
