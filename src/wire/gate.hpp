@@ -117,7 +117,9 @@ struct Gate {
 //
 // Nobody repeats a store, because the window's owner may have seen it and stored something else.
 struct Stage {
-  static constexpr std::uint16_t kPlaceBytes = 256;
+  static constexpr std::uint16_t kPlaceBytes = 512;
+  // From a value to the bytes that it replaces. A delegation leaves those out.
+  static constexpr std::uint16_t kToOldValue = kPlaceBytes / 2;
 
   // The first `written` bytes of the runs are in the window. The `next` are one store, of the value
   // at `place` in `values`. Only the window shows whether that has been made.

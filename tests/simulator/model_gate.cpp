@@ -24,6 +24,7 @@ struct Draft final : protocol::Memory {
     return Result::kDone;
   }
   Moved write(std::span<const Run> runs, const std::byte* packed) override {
+    replaced = simulation.locks.load(target, runs);
     after.resize(cells_of(runs).size());
     std::memcpy(after.data(), packed, after.size() * kCellBytes);
     return {};
@@ -32,6 +33,7 @@ struct Draft final : protocol::Memory {
   Simulation& simulation;
   Rank target;
   std::vector<std::uint64_t> before;
+  std::vector<std::uint64_t> replaced;
   std::vector<std::uint64_t> after;
 };
 
@@ -149,6 +151,8 @@ void ModelRank::prepare() {
   visit_.progress.next = static_cast<std::uint16_t>(packed.size());
   visit_.progress.place ^= wire::Stage::kPlaceBytes;
   std::ranges::copy(packed, &stage().values[visit_.progress.place]);
+  std::ranges::copy(std::as_bytes(std::span(draft.replaced)),
+                    &stage().values[visit_.progress.place + wire::Stage::kToOldValue]);
   visit_.stored = false;
   next(&ModelRank::check_permit);
 }

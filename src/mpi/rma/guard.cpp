@@ -82,22 +82,25 @@ static_assert(wire::Gate::kWanted == 1 && offsetof(wire::Stage, core) == 0);
   "1: .if %c[loops]\n cmpq %%rax, 8(%[area])\n jne 4b\n .else\n" TIDELOCK_CHECK ".endif\n"
 
 // The value goes from its source to the Stage and, if the gate permits, to the window. A thread
-// that is interrupted keeps its registers, so the source is read once.
-#define TIDELOCK_STORE_BY(move, value, store)                                                    \
-  asm goto(move " (%[from]), %%" value "\n" move " %%" value                                     \
-                ", (%[staged])\n" TIDELOCK_BEGIN_SEQUENCE                                        \
-                "movq %[progress], %c[at_progress](%[stage])\n" store                            \
-                ", (%[to])\n"                                                                    \
-                "2: movq %[confirmed], %c[at_progress](%[stage])\n"                              \
-           :                                                                                     \
-           : [area] "r"(area_), [stage] "r"(&stage_), [word] "m"(word_), [permit] "rm"(permit_), \
-             [progress] "r"(progress), [from] "r"(from), [to] "r"(to),                           \
-             [staged] "r"(&stage_.values[progress_ >> kPlaceShift]), [loops] "i"(Loops ? 1 : 0), \
-             [delegated] "i"(IsDelegated ? 1 : 0), [confirmed] "re"(made),                       \
-             [at_progress] "i"(offsetof(wire::Stage, progress)),                                 \
-             [at_after] "i"(offsetof(wire::Stage, after_store)),                                 \
-             [at_stack] "i"(offsetof(wire::Stage, stack))                                        \
-           : "rax", "rcx", "xmm0", "xmm1", "cc", "memory"                                        \
+// that is interrupted keeps its registers, so the source is read once. The window's old bytes go to
+// the Stage first.
+#define TIDELOCK_STORE_BY(move, value, store)                                                     \
+  asm goto(".ifeq %c[delegated]\n" move " (%[to]), %%" value "\n" move " %%" value                \
+           ", %c[to_old](%[staged])\n .endif\n" move " (%[from]), %%" value "\n" move " %%" value \
+           ", (%[staged])\n" TIDELOCK_BEGIN_SEQUENCE                                              \
+           "movq %[progress], %c[at_progress](%[stage])\n" store                                  \
+           ", (%[to])\n"                                                                          \
+           "2: movq %[confirmed], %c[at_progress](%[stage])\n"                                    \
+           :                                                                                      \
+           : [area] "r"(area_), [stage] "r"(&stage_), [word] "m"(word_), [permit] "rm"(permit_),  \
+             [progress] "r"(progress), [from] "r"(from), [to] "r"(to),                            \
+             [staged] "r"(&stage_.values[progress_ >> kPlaceShift]), [loops] "i"(Loops ? 1 : 0),  \
+             [delegated] "i"(IsDelegated ? 1 : 0), [confirmed] "re"(made),                        \
+             [to_old] "i"(wire::Stage::kToOldValue),                                              \
+             [at_progress] "i"(offsetof(wire::Stage, progress)),                                  \
+             [at_after] "i"(offsetof(wire::Stage, after_store)),                                  \
+             [at_stack] "i"(offsetof(wire::Stage, stack))                                         \
+           : "rax", "rcx", "xmm0", "xmm1", "cc", "memory"                                         \
            : refused)
 #define TIDELOCK_STORE(move, value) TIDELOCK_STORE_BY(move, value, move " %%" value)
 

@@ -82,12 +82,20 @@ std::optional<Gatekeeper::Interrupted> Gatekeeper::Interrupted::on(const wire::S
   const std::size_t count = std::min<std::size_t>(stage.run_count.load(), stage.runs.size());
   const std::vector runs(stage.runs.begin(), stage.runs.begin() + count);
   const std::int64_t end = std::int64_t{written} + next;
-  if (place + next > std::ssize(stage.values) || !std::ranges::all_of(runs, wire::is_sane) ||
-      end > packed_bytes(runs)) {
+  if (place + wire::Stage::kToOldValue + next > std::ssize(stage.values) ||
+      !std::ranges::all_of(runs, wire::is_sane) || end > packed_bytes(runs)) {
     return {};
   }
   return Interrupted{slice(runs, 0, written), slice(runs, written, end),
-                     Bytes(stage.values).subspan(place, next)};
+                     Bytes(stage.values).subspan(place, next),
+                     Bytes(stage.values).subspan(place + wire::Stage::kToOldValue, next)};
+}
+
+bool Gatekeeper::Interrupted::is_shown_by(Bytes found) const {
+  for (std::size_t i = 0; i < value.size(); ++i) {
+    if (found[i] == value[i] && found[i] != old_value[i]) return true;
+  }
+  return std::ranges::equal(found, value);
 }
 
 // A fenced rank stays inside until it has noticed, so that its unguarded stores hit nothing in use.

@@ -56,9 +56,13 @@ class Gatekeeper {
     // Null if they make no sense.
     static std::optional<Interrupted> on(const wire::Stage& stage, wire::Stage::Progress progress);
 
+    // Whether the window's bytes show the next store. Its owner may have overwritten some since.
+    bool is_shown_by(Bytes found) const;
+
     std::vector<Run> written;
-    std::vector<Run> next;  // one store, which counts only if the window holds its value
+    std::vector<Run> next;  // one store
     Bytes value;
+    Bytes old_value;
   };
 
   static constexpr std::size_t kNobody = wire::Gate::kSeats;

@@ -22,10 +22,10 @@ void spoil_accounts(Target& target) {
   }
 }
 
-bool holds(Memory& memory, std::span<const Run> runs, Bytes value) {
-  std::vector<std::byte> found(value.size());
-  return !runs.empty() && memory.load(runs, found.data()) == Memory::Result::kDone &&
-         std::ranges::equal(found, value);
+bool shows_next_store(Memory& memory, const Gatekeeper::Interrupted& write) {
+  std::vector<std::byte> found(write.value.size());
+  return !write.next.empty() && memory.load(write.next, found.data()) == Memory::Result::kDone &&
+         write.is_shown_by(found);
 }
 
 Epoch* seated_at(const Target& target, std::size_t seat) {
@@ -83,7 +83,7 @@ void Server::take_gate(Target& target, std::size_t dead) {
     for (const Run& run : write->written) record(gate.occupant(), std::nullopt, run);
     if (!std::ranges::all_of(write->next, [&](const Run& run) { return is_within(target, run); })) {
       spoil_accounts(target);
-    } else if (holds(*target.memory, write->next, write->value)) {
+    } else if (shows_next_store(*target.memory, *write)) {
       for (const Run& run : write->next) record(gate.occupant(), std::nullopt, run);
     }
   }
