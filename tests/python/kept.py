@@ -48,6 +48,15 @@ def attach(field: array) -> int:
     return win.py2f()
 
 
+class WithFinalizer(MPI.Win):
+    def __del__(self) -> None:
+        pass
+
+
+def create_as(kind: type[MPI.Win]) -> Callable[[array], int]:
+    return lambda field: kind.Create(field, comm=world).py2f()
+
+
 sent = lend(lambda field: world.Isend(field, peer))
 assert is_alive(sent)
 world.Barrier()
@@ -71,7 +80,7 @@ assert is_alive(repeated)
 again.Free()
 assert not is_alive(repeated)
 
-for expose in (lambda field: MPI.Win.Create(field, comm=world).py2f(), attach):
+for expose in (create_as(MPI.Win), create_as(WithFinalizer), attach):
     exposed = lend(lambda field, expose=expose: handles.append(expose(field)))
     assert is_alive(exposed)
     MPI.Win.f2py(handles.pop()).Free()

@@ -94,7 +94,7 @@ void Team::meet(int step, Tile& tile, const Progress& progress) {
     save(step, tile, progress);
   if (!halts && !moves) return;
   if (!saves_.finish()) throw Broken{};
-  if (!any.goes_on && is_captain) Saves::write_to_disk(crew_.member());
+  if (!any.goes_on && is_captain) saves_.write_to_disk(crew_.member());
   if (halts) throw Halted{};
   if (!has_refuge()) return;  // the save may have waited for its loss
   if (any.leavers >> crew_.seat() & 1) evict(crew_.seat());
@@ -108,11 +108,8 @@ bool Team::has_refuge() {
   return found;
 }
 
-// The next job has whole groups. It can go on from their tiles, but not from a shrunken group's.
 void Team::save(int step, Tile& tile, const Progress& progress) {
-  const bool would_undo = terms_.has_folder && std::ssize(ranks_) < seats_formed_ &&
-                          saves_.found_other_tiles(crew_.member());
-  if (!would_undo && !saves_.begin(crew_.member(), step, tile, progress)) throw Broken{};
+  if (!saves_.begin(crew_.member(), step, tile, progress)) throw Broken{};
   saved_at_ = now();
 }
 

@@ -1,5 +1,5 @@
 // An outcome replaces its member's tiles under the same name. That is one step, so a power cut
-// leaves one or the other, and nothing has to be dropped.
+// leaves one or the other.
 #include "recovery/saves.hpp"
 
 #include <fmt/format.h>
@@ -20,14 +20,18 @@ std::string name_of(std::int64_t member) { return fmt::format("member-{}", membe
 
 }  // namespace
 
+std::string Saves::name_of_tiles(std::int64_t member) const {
+  return aside_.contains(member) ? fmt::format("{}-on-{}", name_of(member), seats_)
+                                 : name_of(member);
+}
+
 // A segment has the tile's state, the times of its progress but for the end's, and the version.
 // Version 2 left that last number at 0.
 bool Saves::open(MPI_Comm group) {
   int seat = 0;
-  int seats = 0;
   MPI_Comm_rank(group, &seat);
-  MPI_Comm_size(group, &seats);
-  doubles_ = Tile::state_length(coast_, Tiling(seats), seat) + Progress::kParts + 1;
+  MPI_Comm_size(group, &seats_);
+  doubles_ = Tile::state_length(coast_, Tiling(seats_), seat) + Progress::kParts + 1;
   const std::size_t bytes = doubles_ * sizeof(double);
   if (!succeeded(memory_.create_window(bytes, MPI_INFO_NULL, group, win_))) return false;
   MPI_Win_set_errhandler(win_, MPI_ERRORS_RETURN);
@@ -37,9 +41,12 @@ bool Saves::open(MPI_Comm group) {
 std::optional<int> Saves::restore(int member, Tile& tile, Progress& progress) {
   if (!finish()) return {};
   MPI_Count step = 0;
-  const int error = MPIX_Win_restore(win_, name_of(member).c_str(), &step);
-  // Tiles fit only a group of the size that saved them.
-  has_other_tiles_ = error == MPI_ERR_SIZE ? std::optional(member) : std::nullopt;
+  aside_.erase(member);
+  int error = MPIX_Win_restore(win_, name_of(member).c_str(), &step);
+  if (error == MPI_ERR_SIZE) {
+    aside_.insert(member);
+    error = MPIX_Win_restore(win_, name_of_tiles(member).c_str(), &step);
+  }
   if (error == MPIX_ERR_NO_CHECKPOINT || error == MPI_ERR_SIZE) return 0;
   if (!succeeded(error)) return {};
   const double* saved = memory_.as<double>();
@@ -54,7 +61,7 @@ bool Saves::begin(int member, int step, Tile& tile, const Progress& progress) {
   std::copy_n(progress.times.begin(), Progress::kParts, tile.store_state(saved));
   saved[doubles_ - 1] = kStoredVersion;
   faults::at(faults::kSave);
-  return succeeded(MPIX_Win_icheckpoint(win_, name_of(member).c_str(), step, &saving_));
+  return succeeded(MPIX_Win_icheckpoint(win_, name_of_tiles(member).c_str(), step, &saving_));
 }
 
 void Saves::close() {
@@ -79,8 +86,8 @@ bool Saves::finish() { return succeeded(MPI_Wait(&saving_, MPI_STATUS_IGNORE)); 
 
 void Saves::revoke() { succeeded(MPIX_Win_revoke(win_)); }
 
-void Saves::write_to_disk(int member) {
-  const int error = MPIX_Checkpoint_sync(name_of(member).c_str());
+void Saves::write_to_disk(int member) const {
+  const int error = MPIX_Checkpoint_sync(name_of_tiles(member).c_str());
   if (error != MPIX_ERR_NO_CHECKPOINT) succeeded(error);  // then a later job has an older one
 }
 
@@ -107,8 +114,14 @@ void Saves::pass_on_outcomes() {
 
 void Saves::save_next_outcome() {
   if (!writer_) writer_.emplace();
-  writer_->begin_save(name_of(unsaved_.front().member), unsaved_.front(), coast_.steps);
+  const std::int64_t member = unsaved_.front().member;
+  writer_->begin_save(name_of(member), unsaved_.front(), coast_.steps);
   unsaved_.pop_front();
+  if (!aside_.contains(member)) return;
+  writer_->await_save();
+  const int error = MPIX_Checkpoint_drop(name_of_tiles(member).c_str());
+  if (error != MPIX_ERR_NO_CHECKPOINT) succeeded(error);
+  aside_.erase(member);
 }
 
 }  // namespace ensemble

@@ -24,7 +24,6 @@ struct Introduction {
   bool knows_group;          // and so the rest
   int member;
   int pod;
-  int seats_formed;
   double time;
   Round::Terms terms;
   std::array<int, kMaxGroup> ranks_before;
@@ -68,7 +67,6 @@ bool Team::form() {
 bool Team::start() {
   if (comm_ == MPI_COMM_NULL) return !placement_.is_spare();
   ranks_ = placement_.mates();
-  seats_formed_ = static_cast<int>(ranks_.size());
   int member = Order::kIdle;
   return take_seats(member) ? has_captain() : mend(member);
 }
@@ -157,7 +155,6 @@ bool Team::take_seats(int& member) {
                    .knows_group = !is_new,
                    .member = member,
                    .pod = std::max(placement_.pod(), 0),
-                   .seats_formed = seats_formed_,
                    .time = now(),
                    .terms = terms_};
   for (int each = 0; each < seats; ++each)
@@ -179,7 +176,6 @@ bool Team::take_seats(int& member) {
     if (terms_.has_folder) catch_sigterm();
   }
   placement_.join(elder.pod);
-  seats_formed_ = elder.seats_formed;
   std::uint32_t new_seats = 0;
   std::uint32_t slow_seats = 0;
   std::uint32_t kept_seats = 0;

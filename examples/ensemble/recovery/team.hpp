@@ -75,7 +75,6 @@ class Team {
   Saves saves_;
   // In the first round a member can have a checkpoint only if it was interrupted here.
   int interrupted_ = Order::kIdle;
-  int seats_formed_ = 0;  // when the round began
   double saved_at_ = 0;
   std::optional<double> outcome_saved_at_;
   double looked_at_ = 0;

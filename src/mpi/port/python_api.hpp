@@ -25,16 +25,20 @@ TIDELOCK_FROM_PYTHON void PyGILState_Release(int state);
 TIDELOCK_FROM_PYTHON void* PyImport_GetModuleDict();
 TIDELOCK_FROM_PYTHON void* PyImport_ImportModule(const char* name);
 TIDELOCK_FROM_PYTHON void* PyList_GetItem(void* list, ssize_t index);
+TIDELOCK_FROM_PYTHON int PyList_SetItem(void* list, ssize_t index, void* item);
 TIDELOCK_FROM_PYTHON ssize_t PyList_Size(void* list);
 TIDELOCK_FROM_PYTHON size_t PyLong_AsSize_t(void* number);
+TIDELOCK_FROM_PYTHON ssize_t PyLong_AsSsize_t(void* number);
 TIDELOCK_FROM_PYTHON void* PyLong_AsVoidPtr(void* number);
 TIDELOCK_FROM_PYTHON void* PyObject_CallMethod(void* object, const char* name, const char* format,
                                                ...);
 TIDELOCK_FROM_PYTHON void* PyObject_GetAttrString(void* object, const char* name);
+TIDELOCK_FROM_PYTHON int PyObject_HasAttrString(void* object, const char* name);
 TIDELOCK_FROM_PYTHON int PyObject_IsInstance(void* object, void* type);
 TIDELOCK_FROM_PYTHON void* PyObject_Type(void* object);
 TIDELOCK_FROM_PYTHON int PyRun_SimpleStringFlags(const char* text, void* flags);
 TIDELOCK_FROM_PYTHON void* PySys_GetObject(const char* name);
+TIDELOCK_FROM_PYTHON void* PyTuple_GetItem(void* tuple, ssize_t index);
 TIDELOCK_FROM_PYTHON int PyUnicode_CompareWithASCIIString(void* text, const char* other);
 }
 // NOLINTEND(readability-identifier-naming)

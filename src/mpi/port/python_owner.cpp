@@ -5,6 +5,8 @@
 #include <array>
 #include <atomic>
 #include <cstring>
+#include <thread>
+#include <tuple>
 #include <unordered_map>
 #include <utility>
 
@@ -61,15 +63,29 @@ std::uintptr_t distance(const void* from, const void* to) {
          static_cast<const void* const*>(handle)[-1] == type;
 }
 
-// Keeps searches short in a script that has turned the collector off. It frees nothing.
-// One that is on would then never run, since this resets its count.
-void make_all_old() {
-  void* builtins = PyDict_GetItemString(PyImport_GetModuleDict(), "builtins");
-  const Object is_on = result_of(PyObject_CallMethod(
-      builtins, "eval", "s{sO}", "gc.isenabled() and gc.get_threshold()[0] > 0", "gc", collector));
-  if (!is_on || PyLong_AsSize_t(is_on.get()) != 0) return;
-  for (const char* step : {"freeze", "unfreeze"})
-    result_of(PyObject_CallMethod(collector, step, nullptr));
+// It runs no Python code, in which a signal's handler could raise.
+std::array<ssize_t, kGenerations> ask_collector(const char* question) {
+  std::array<ssize_t, kGenerations> numbers{};
+  const Object answer = result_of(PyObject_CallMethod(collector, question, nullptr));
+  for (int i = 0; answer && i < kGenerations; ++i)
+    numbers[i] = PyLong_AsSsize_t(PyTuple_GetItem(answer.get(), i));
+  return numbers;
+}
+
+// Keeps searches short. A collector that is off must free nothing. One that is on counts new
+// objects less freed ones, and so overlooks those that replace others. It runs as if it had not.
+void age_young_objects(ssize_t young) {
+  const Object is_on = result_of(PyObject_CallMethod(collector, "isenabled", nullptr));
+  const auto limits = ask_collector("get_threshold");
+  const auto counts = ask_collector("get_count");
+  if (!is_on || PyLong_AsSize_t(is_on.get()) == 0 || limits[0] == 0) {
+    for (const char* step : {"freeze", "unfreeze"})
+      result_of(PyObject_CallMethod(collector, step, nullptr));
+  } else if (young - counts[0] > kMostYoung) {
+    int due = kGenerations - 1;
+    while (due > 0 && (limits[due] == 0 || counts[due] <= limits[due])) --due;
+    result_of(PyObject_CallMethod(collector, "collect", "i", due));
+  }
 }
 
 // Only the collector's list proves that an address is an object's. The newest come last in it.
@@ -82,11 +98,34 @@ Owner newest_that(Test passes) {
       if (!passes(object)) continue;
       Py_IncRef(object);
       objects.reset();  // or a collection would find them all in use
-      if (generation == 0 && left > kMostYoung) make_all_old();
+      if (generation == 0 && left > kMostYoung) age_young_objects(left);
       return Owner(new Reference{object});
     }
   }
   return nullptr;
+}
+
+// A subclass may free its window when the script drops it, so the library must keep only what the
+// object refers to. mpi4py fills that in after the call, which is over once its thread runs Python.
+Owner parts_of(Owner window) {
+  struct Errand {
+    Object box;
+    std::thread::id thread = std::this_thread::get_id();
+  };
+  const auto unpack = [](void* argument) {
+    const std::unique_ptr<Errand> errand(static_cast<Errand*>(argument));
+    if (errand->thread != std::this_thread::get_id()) return 0;
+    void* whole = PyList_GetItem(errand->box.get(), 0);
+    Object parts = result_of(PyObject_CallMethod(collector, "get_referents", "(O)", whole));
+    return parts ? PyList_SetItem(errand->box.get(), 0, parts.release()) : 0;
+  };
+  if (!window || PyObject_HasAttrString(window->object, "__del__") == 0) return window;
+  auto errand = std::make_unique<Errand>(Errand{result_of(Py_BuildValue("[O]", window->object))});
+  if (!errand->box) return window;
+  Py_IncRef(errand->box.get());
+  Py_DecRef(std::exchange(window->object, errand->box.get()));
+  if (Py_AddPendingCall(unpack, errand.get()) == 0) std::ignore = errand.release();
+  return window;
 }
 
 // The module does not list this class.
@@ -170,10 +209,11 @@ Owner owner_of(const void* handle, Class kind) {
         result_of(PyObject_GetAttrString(mpi4py, kNames[static_cast<std::size_t>(kind)]));
     // A window may be of the script's own subclass.
     if (!type || (kind != Class::kWindow && !may_follow_header(handle, type.get()))) return nullptr;
-    return newest_that([&](void* object) {
+    Owner owner = newest_that([&](void* object) {
       return distance(object, handle) <= kLongestHeader &&
              PyObject_IsInstance(object, type.get()) == 1;
     });
+    return kind == Class::kWindow ? parts_of(std::move(owner)) : std::move(owner);
   });
 }
 
