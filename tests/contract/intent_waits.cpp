@@ -191,6 +191,31 @@ CASE(overlapping_threads_let_the_other_kind_in) {
   }
 }
 
+// Each epoch lasts until the next has begun, or else for longer than the first spells.
+CASE(long_overlapping_epochs_of_threads_let_the_other_kind_in) {
+  StagedWindow window;
+  if (me == holder) {
+    std::atomic<int> opened = 0;
+    const auto work = [&, start = now()](int target) {
+      while (!cued("granted")) {
+        CHECK_MSG(now() - start < 30, "the other kind starves");
+        window.hold(target);
+        const int mine = ++opened;
+        if (mine == 10) cue("working");
+        for (const double end = now() + 2.5; opened == mine && now() < end && !cued("granted");)
+          sleep_for(0.001);
+        CHECK_MPI(window.unlock(target));
+      }
+    };
+    const std::jthread first(work, kTarget), second(work, kBystander);
+  } else if (me == next) {
+    await("working");
+    CHECK_MPI(MPI_Win_lock_all(0, window.win));
+    cue("granted");
+    CHECK_MPI(MPI_Win_unlock_all(window.win));
+  }
+}
+
 // The holder waits for another thread of its rank, which must not be held back for ever.
 CASE(a_thread_joins_its_ranks_epochs_ahead_of_the_other_kind) {
   StagedWindow window;

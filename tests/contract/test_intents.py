@@ -88,6 +88,10 @@ def test_overlapping_threads_let_the_other_kind_in(case, layout):
     case("overlapping_threads_let_the_other_kind_in", layout, threads=1)
 
 
+def test_long_overlapping_epochs_of_threads_let_the_other_kind_in(case):
+    case("long_overlapping_epochs_of_threads_let_the_other_kind_in", threads=1)
+
+
 def test_an_idle_holder_of_the_other_kind_loses_its_lock(case):
     name = "an_idle_holder_of_the_other_kind_loses_its_lock"
     case(name, limit=4, options=["--hold-limit", 4])

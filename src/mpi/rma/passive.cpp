@@ -161,20 +161,23 @@ void check_may_lock(const Window& window, const Access& access) {
 }
 
 // Threads whose epochs overlap would keep a recalled intent for ever. But an open epoch may be
-// waiting for the caller, so that is held back only in every other spell.
+// waiting for the caller, so that is held back only in every other spell. Spells double, and so
+// come to outlast any epoch.
 [[gnu::noinline]] void give_way_to_lock_all(Window& window, const Access& access) {
   if (port::threads_take_turns || std::ranges::any_of(window.opened, &Access::is_callers)) return;
-  const Time since = window.held_back_since.value_or(read_clock());
-  window.held_back_since = since;
-  port::wait_until([&] {
-    return !window.intent->is_recalled() || (read_clock() - since) / timing::kThreadSpell % 2 != 0;
-  });
+  auto& [length, end] = window.spell;
+  if (read_clock() >= end + length) {
+    length = std::max(2 * length, timing::kThreadSpell);
+    end = read_clock() + length;
+  }
+  port::wait_until(
+      [&] { return !window.intent->is_recalled() || read_clock() >= window.spell.end; });
   check_may_lock(window, access);
 }
 
 // Another thread may open something meanwhile.
 [[gnu::noinline]] void await_exclusive_intent(Window& window, const Access& access) {
-  window.held_back_since.reset();
+  window.spell = {};
   window.intent->await_grant([&] { return access.obstacle(Mode::kExclusive) != MPI_SUCCESS; });
   check_may_lock(window, access);
 }

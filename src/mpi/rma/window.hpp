@@ -100,7 +100,11 @@ struct Window {
   std::uint64_t losses_at_lock_all = 0;
   Time first_grant{};       // the earliest Access::locked_since in the epoch of MPI_Win_lock_all
   Time up_to_date_until{};  // the arbiter cannot give this machine up sooner after its last answer
-  std::optional<Time> held_back_since;  // threads' exclusive locks, for the other kind's sake
+  // The latest in which threads were held back, since the intent was granted.
+  struct {
+    Time length{};
+    Time end{};
+  } spell;
   std::array<Access*, 16> recent{};
 
   ErrhandlerSlot errhandler;
