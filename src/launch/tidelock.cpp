@@ -91,7 +91,7 @@ int run(int argc, char** argv) {
   Fault failure{.kind = "kill"};
   CLI::App* fail =
       add_job_command(app, choice, "fail", "Make a hung rank fail, so that the others go on");
-  fail->add_option("rank", failure.rank, "A rank of MPI_COMM_WORLD")
+  fail->add_option("rank", failure.rank, "A rank, by its number in the job")
       ->transform(kDecimal)
       ->required();
   fail->callback([&] { fmt::print("{}\n", inject_fault(contact_job(choice), failure)); });
@@ -118,7 +118,7 @@ int run(int argc, char** argv) {
       ->required()
       ->check(CLI::IsMember({"kill", "pause", "silence"}));
   auto* victim = inject->add_option_group("victim");
-  victim->add_option("--rank", fault.rank, "A rank of MPI_COMM_WORLD")->transform(kDecimal);
+  victim->add_option("--rank", fault.rank, "A rank, by its number in the job")->transform(kDecimal);
   victim->add_option("--machine", fault.machine, "A machine's name, or its number from 0");
   victim->require_option(1);
   inject->add_option("--for", fault.seconds, "Seconds until a pause or silence ends; 0 for never")

@@ -175,7 +175,8 @@ int run_ensemble(const Strings& arguments) {
         "[ARGUMENTS]\n"
         "Runs an unchanged MPI program once for each member, and again where a machine fails.\n"
         "The same command goes on where the last one stopped. Its status is 0 if all members are\n"
-        "done, 75 if some remain to be run, and otherwise 1.\n\n{}",
+        "done, 75 if some remain to be run, and 1 if some have failed. It is 2 for a wrong\n"
+        "command, and 126 or 127 if the program cannot be run.\n\n{}",
         describe_options(table));
     return 0;
   }

@@ -168,8 +168,7 @@ const std::vector<Option> kOptions = {
        use.request.plan.limits.run_timeout_s = parse_seconds(use.values[0], use.name, 0);
      }},
     {"--linger", "SECONDS",
-     "wait this long for what ranks leave running, then fail (default: 30; 0 kills it and "
-     "succeeds)",
+     "wait this long for what ranks leave running, then fail (default: 30; 0 only kills it)",
      [](GivenOption& use) {
        use.request.plan.limits.linger_s = parse_seconds(use.values[0], use.name, 0);
      }},
@@ -179,7 +178,8 @@ const std::vector<Option> kOptions = {
            parse_seconds(use.values[0], use.name, to_seconds(timing::kLeastExpelAfter));
      }},
     {"--hold-limit", "SECONDS",
-     "reclaim a lock left unused this long while others wait (default: 600; 0 for never)",
+     "reclaim a lock left unused this long while others wait, or twice as long beside "
+     "MPI_Win_lock_all (default: 600; 0 for never)",
      [](GivenOption& use) {
        use.request.plan.limits.hold_limit_s = parse_seconds(use.values[0], use.name, 0);
      }},
