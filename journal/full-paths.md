@@ -18,3 +18,15 @@ Both make answers late. A full path keeps moving new bulk bytes, and a sick one 
 - Under cubic at 512 kbit/s it failed 1 of 8 real runs, after 16 to 34 dials on each link. Hurried dials were a cause, and not only a symptom.
 - On 16 hosts it lost locks in 1 of 3 runs with no stuck link, as the reviewer's prototype once had. The full host took others for silent, for 0.1 s. Counting a stamp from 0.6 s before its arrival still failed 1 of 5. From 0.6 s after it, 10 of 10 passed.
 - Counting every replaced connection against a link was a trap. A link that had starved beside others could not count as full once it was alone, so it was dialled in a hurry and never got far. Only connections that carried bulk count now.
+
+## Holding back
+
+"A sick one does not" was wrong for a late host with much to send. TCP fills a long path as it fills a queue, so rate, delay and bytes under way are all alike. Only sending less tells them apart.
+
+| Option | Why not, or why |
+|---|---|
+| A cap on the excuse | A healthy link is late for as long as the work lasts |
+| A late link takes fewer records from its ranks | Not built. One put can hand it 2 MiB before it is late |
+| `SO_MAX_PACING_RATE`, or a clamped window | Not built. A long gap that pacing has begun cannot be cut short, and a window that was offered cannot be taken back |
+| A lull for the whole job, by the shared clock | Not built. It idles links whose queues are short |
+| **Each link holds back while datagrams find its path late** | It adds no verdict. A healthy host keeps its excuse while any bytes flow, and goes on once its queue is shorter than a lease |

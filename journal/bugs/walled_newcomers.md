@@ -8,6 +8,6 @@ Since `057da29d`, a witness dials back once for each run of trials, and a machin
 
 Trials that take turns in direction were not built: two machines that are each other's witnesses would end each other's dials. Nor was a rule that the machine without ranks goes, since a newcomer may have been given ranks by then.
 
-If all of a healthy machine's neighbours are behind such firewalls, it has no witness, and can still be the one that goes.
+That left [a machine whose neighbours are all behind such firewalls](walled_neighbours.md).
 
 The tests are `cases/machines/walled_newcomers` and `MembershipTest.AMachineIsNotBlamedForAPairInWhichItWasTheBetterEnd`.

@@ -1,7 +1,6 @@
 #include "protocol/machine.hpp"
 
 #include "protocol/cluster/datagram.hpp"
-#include "protocol/cluster/stalls.hpp"
 
 namespace tidelock::protocol {
 
@@ -97,6 +96,11 @@ void Machine::datagram(MachineId from, Bytes payload, std::optional<Time> arrive
     if (vouch) post([=, this] { follow_vouch(from, *vouch, Standing::Way::kDatagram); });
     return;
   }
+  if (*stamp == Sounding::kMark) {
+    const auto sounding = wire::take<Sounding>(whole);
+    if (sounding) post([=, this] { follow_sounding(from, *sounding); });
+    return;
+  }
   lease_clock_.catch_up(Time(*stamp), clock_.now());
   tell_membership(&Membership::receive, from, payload);
 }
@@ -108,26 +112,6 @@ void Machine::connected(LinkId link) {
 
 void Machine::crash_confirmed(MachineId peer) {
   tell_membership(&Membership::crash_confirmed, peer);
-}
-
-std::vector<MachineId> Machine::witnesses() {
-  return ask_membership([this](const Membership& all) {
-    std::vector<MachineId> found = all.witnesses();
-    if (!found.empty() || !alibi_.wants_proof(running())) return found;
-    found = all.lifelines();
-    std::erase_if(found, [&](MachineId each) {
-      return all.state(each) != MachineState::kLive || all.is_behind_full_path(each);
-    });
-    if (found.empty()) alibi_.prove(running());  // it has no path to try
-    return found;
-  });
-}
-
-bool Machine::trial_passed(std::uint64_t trials) {
-  tell_membership(&Membership::trial_passed, trials);
-  if (trials >= cluster::Stalls::kMostTrialsOneWay) alibi_.prove(running());
-  const bool can_be_dialled = running() - called_back_at_ < timing::kStallLimit;
-  return !witnesses().empty() && (can_be_dialled || trials < cluster::Stalls::kMostTrialsOneWay);
 }
 
 void Machine::abort_job(const Verdict& verdict) {

@@ -15,6 +15,7 @@
 #include "protocol/health/monitor.hpp"
 #include "protocol/link/alibi.hpp"
 #include "protocol/link/path_load.hpp"
+#include "protocol/link/sounder.hpp"
 #include "protocol/revocations.hpp"
 #include "protocol/standing.hpp"
 #include "protocol/timing.hpp"
@@ -128,6 +129,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   std::vector<MachineId> witnesses();
   // That many have passed in a row. Returns whether the run should go on.
   bool trial_passed(std::uint64_t trials);
+  // It has answered that many of another machine's in a row. Returns whether to dial it in return.
+  bool trial_answered(std::uint64_t trials);
   // A witness has dialled this machine in return.
   void called_back() { called_back_at_ = running(); }
 
@@ -146,6 +149,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
     bool reclaimed = false;             // its epochs here have been ended, in its present silence
     bool given_up = false;              // local ranks have been told that it is unreachable
     Time vouched_at = kLongAgo;
+    Sounder sounder;
     std::uint64_t pauses_told = 0;             // on a stream
     std::optional<wire::MachineChanged> told;  // to local ranks, last
   };
@@ -324,6 +328,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void follow_vouch(MachineId from, const wire::Vouch& vouch, Standing::Way way);
   void from_engine(MachineId from, const wire::Record& record) override;
   void watch_links(MachineId machine);
+  void watch_path(MachineId machine);
+  void follow_sounding(MachineId from, Sounding sounding);
   bool waits_out(const Peer& peer);
   void give_up_when_allowed(MachineId machine);
   void reclaim_machine(MachineId machine, Cause cause);

@@ -82,6 +82,38 @@ void Machine::tell_reach(MachineId machine) {
   tell_all(*peer.told);
 }
 
+// Tells the links to one machine how far the job's own transfers explain their delays. Those of two
+// other machines may fill an uplink that they share, but only while answers still get through it.
+void Machine::watch_path(MachineId machine) {
+  Sounder& sounder = peers_[machine].sounder;
+  const Time now = running();
+  bool is_either_full = false;
+  const bool is_any_full = ask_membership([&](const Membership& all) {
+    is_either_full = all.is_behind_full_path(machine);
+    return all.is_any_path_full();
+  });
+  bool bulk_waits = false;
+  data_.links().each_link(turn_, machine, [&](Link& link) {
+    const bool is_behind = is_either_full || (is_any_full && link.is_limping(now));
+    const bool needs_alibi = is_behind && !path_load_.is_full(now) && link.is_late(now);
+    if (needs_alibi) alibi_.need(now);
+    link.set_behind_full_path(needs_alibi ? alibi_.holds(now) : is_behind, now);
+    const bool has_late_bulk = link.is_late(now) && link.out.has_bulk();
+    link.hold_back(has_late_bulk && sounder.is_late(now));
+    bulk_waits |= has_late_bulk;
+  });
+  const std::optional<Sounding> sounding = bulk_waits ? sounder.sound(now) : std::nullopt;
+  if (sounding) host_.send_datagram(machine, wire::bytes_of(*sounding));
+}
+
+void Machine::follow_sounding(MachineId from, Sounding sounding) {
+  if (std::exchange(sounding.is_answer, 1) == 0) {
+    host_.send_datagram(from, wire::bytes_of(sounding));
+  } else {
+    peers_[from].sounder.answered(sounding, running());
+  }
+}
+
 // Gives membership the evidence of the links to one machine. Any link shows that it lives, and any
 // link can get the pair stuck.
 void Machine::watch_links(MachineId machine) {
@@ -89,14 +121,7 @@ void Machine::watch_links(MachineId machine) {
   const Now now = clock_.now();
   Time stuck_since = now.running;
   bool answered = false;
-  const bool is_behind_full_path =
-      ask_membership([&](const Membership& all) { return all.is_behind_full_path(machine); });
   data_.links().each_link(turn_, machine, [&](Link& link) {
-    const bool needs_alibi =
-        is_behind_full_path && !path_load_.is_full(now.running) && link.is_late(now.running);
-    if (needs_alibi) alibi_.need(now.running);
-    link.set_behind_full_path(needs_alibi ? alibi_.holds(now.running) : is_behind_full_path,
-                              now.running);
     const Time since = link.stalled_since().value_or(now.running);
     if (peer.state == MachineState::kLive) {
       link.withhold_promises(now.running - since >= timing::kPromiseInStall);
@@ -161,7 +186,10 @@ void Machine::from_engine(MachineId from, const wire::Record& record) {
 void Machine::tick_peers() {
   seek_vouchers();
   tell_membership(&Membership::set_path_full, path_load_.is_full(running()));
-  for (const MachineId machine : data_.links().machines_in_tick()) watch_links(machine);
+  for (const MachineId machine : data_.links().machines_in_tick()) {
+    watch_path(machine);
+    watch_links(machine);
+  }
   std::erase_if(giving_up_, [&](MachineId machine) {
     give_up_when_allowed(machine);
     const Peer& peer = peers_[machine];

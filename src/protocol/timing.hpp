@@ -126,7 +126,7 @@ inline constexpr Time kLongestCrowding = 20s;
 // And a link behind a full path may carry nothing for this long, so that it gets three dials.
 inline constexpr Time kLongestStarving = kSilenceLimit + 2 * kHandshakeLimit;
 // For one trial of a new connection, which takes two round trips.
-inline constexpr Time kTrialLimit = kLease;
+inline constexpr Time kTrialLimit = 2 * kLease;
 inline constexpr Time kTrialsTake = 1s;  // from a complaint until their results are known
 // When a partition heals, machines come back into view over a second or two. A majority that has
 // just formed must not expel those that are merely next.
@@ -141,7 +141,7 @@ static_assert(kLongestRoundTrip >= kLease);
 static_assert(kPromiseInStall >= kHarmless && kPromiseInStall + kPromise < kSilenceLimit);
 static_assert(kSilenceLimit < kStallLimit && kLatestProbe + kProbeEvery + kStallLimit < kPairBound);
 static_assert(3 * retry_pace(UINT32_MAX) < kStallLimit, "a slow stream shows that it moves");
-static_assert(kTrialLimit < kTrialsTake && kStallLimit + kTrialsTake < kPairBound);
+static_assert(kStallLimit + kTrialsTake < kPairBound);
 // An intent's arbiter then moves off a stuck pair. One that had connected has been given up by
 // then.
 inline constexpr Time kDetourAfter = kStallLimit + 1s;

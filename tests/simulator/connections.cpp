@@ -194,7 +194,8 @@ void Connections::established(const SocketPtr& socket, MachineId id, const Hello
     return hello.dialler == node_.id ? socket->reset() : machine.called_back();
   }
   if (hello.link_index == kTrial) {
-    if (hello.dialler != node_.id && hello.dial_number == 1) dial({id, kCallBack}, 0);
+    if (hello.dialler != node_.id && machine.trial_answered(hello.dial_number))
+      dial({id, kCallBack}, 0);
     if (hello.dialler != node_.id) return;  // the dialler resets it
     simulation_.statistics.count("trials passed");
     if (machine.trial_passed(hello.dial_number)) dial(link, hello.dial_number + 1);

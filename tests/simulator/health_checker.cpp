@@ -77,7 +77,7 @@ protocol::health::CoreReading HealthChecker::read_cores(MachineId machine) {
 // which a neighbour held its stamp for part of the round trip.
 bool HealthChecker::has_excuse(MachineId subject) const {
   const Time now = simulation_.scheduler.now();
-  if (const auto& link = simulation_.plan.bottleneck; link && link->machine == subject) return true;
+  if (const auto& link = simulation_.plan.bottleneck; link && link->serves(subject)) return true;
   Time trouble{};
   for (const Fault& fault : simulation_.plan.faults) {
     if (fault.at > now || fault.hits_ranks() || fault.is_fatal()) continue;

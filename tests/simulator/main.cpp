@@ -60,6 +60,7 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "rush") return rush_plan(random, options.machines, options.trials);
   if (options.scenario == "full-link") return full_link_plan(random, options.machines, false);
   if (options.scenario == "full-link-loss") return full_link_plan(random, options.machines, true);
+  if (options.scenario == "shared-link") return shared_link_plan(random, options.machines);
   if (options.scenario == "slow") return slow_plan(random, options.machines, options.victims);
   const auto length_or = [&](double usual) {
     return duration_cast<Time>(std::chrono::duration<double>(options.pause.value_or(usual)));
@@ -155,7 +156,7 @@ int main(int argc, char** argv) try {
                    {"joins-in-delay", "slow", "in-a-row", "silent-start", "overload"});
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"rush", "attempts", "unheard-end", "unheard-death"});
-  scenarios.insert(scenarios.end(), {"full-link", "full-link-loss"});
+  scenarios.insert(scenarios.end(), {"full-link", "full-link-loss", "shared-link"});
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");
   app.add_option("scenario", options.scenario)->check(CLI::IsMember(scenarios));

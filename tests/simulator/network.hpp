@@ -32,7 +32,8 @@ class Network {
       delay += *more;
     }
     for (const auto& [machine, way] : {std::pair(from, Slowdown::kOut), {to, Slowdown::kIn}}) {
-      const std::optional<Time> more = pass_slow_link(machine, way, bytes);
+      const std::optional<Time> more =
+          pass_slow_link(machine, machine == to ? from : to, way, bytes);
       if (!more) return std::nullopt;
       delay += *more;
     }
@@ -73,8 +74,10 @@ class Network {
                       fault.delay);
   }
 
-  std::optional<Time> pass_slow_link(MachineId machine, int way, std::size_t bytes) {
-    if (const auto& link = plan_.bottleneck; link && link->machine == machine && link->way == way) {
+  std::optional<Time> pass_slow_link(MachineId machine, MachineId other, int way,
+                                     std::size_t bytes) {
+    if (const auto& link = plan_.bottleneck;
+        link && link->serves(machine) && !link->serves(other) && link->way == way) {
       return pass_queue(thin_until_[{machine, way}], bytes, link->bytes_a_second,
                         link->longest_queue);
     }

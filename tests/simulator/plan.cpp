@@ -53,6 +53,8 @@ std::string Fault::describe() const {
 }
 
 Rank Plan::draw_target(Random& random, Rank origin) const {
+  if (bottleneck && bottleneck->receiver)
+    return bottleneck->senders.contains(origin) ? *bottleneck->receiver : targets[0];
   if (grid_width == 0) return targets[random.below(targets.size())];
   const Rank ranks = job.machine_of.size();
   return (origin + random.pick<Rank>({1, ranks - 1, grid_width, ranks - grid_width})) % ranks;
@@ -493,6 +495,20 @@ Plan full_link_plan(Random& random, std::size_t machines, bool loses_power) {
   const auto bytes = static_cast<std::size_t>(20 * link.bytes_a_second);
   link.messages = static_cast<int>(1 + bytes / link.senders.size() / wire::kMaxBodyBytes);
   if (loses_power) add_fault(plan, Kind::kPowerLoss, random.between(5s, 10s)).machines.set(1);
+  return plan;
+}
+
+Plan shared_link_plan(Random& random, std::size_t machines) {
+  Plan plan = full_link_plan(random, machines, false);
+  Plan::Bottleneck& link = *plan.bottleneck;
+  const auto last = static_cast<Rank>(machines - 1);
+  link.sharers = {1};
+  link.way = Slowdown::kOut;
+  link.messages *= static_cast<int>(link.senders.size());
+  link.senders = {0};
+  link.receiver = last;
+  plan.origins = {0, 1};
+  plan.targets = {2, last};
   return plan;
 }
 

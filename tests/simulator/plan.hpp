@@ -100,11 +100,15 @@ struct Plan {
   // A thin link of one machine, with a queue that the job's own transfers fill. It is no fault.
   struct Bottleneck {
     MachineId machine = 0;
+    std::set<MachineId> sharers;  // of its uplink, which they do not cross to reach each other
     int way = Slowdown::kIn;
     std::int64_t bytes_a_second = 0;
     Time longest_queue{};
     std::set<Rank> senders;
-    int messages = 0;  // of the largest size, from each of them before each epoch
+    std::optional<Rank> receiver;  // the only target of the senders, and of no other rank
+    int messages = 0;              // of the largest size, from each of them before each epoch
+
+    bool serves(MachineId each) const { return each == machine || sharers.contains(each); }
   };
   std::optional<Bottleneck> bottleneck;
   double loss = 0;
@@ -184,6 +188,8 @@ Plan sickness_plan(Random& random, std::size_t machines, Fault::Kind kind, Time 
 // All origins but one send so much that they fill a thin link. If `loses_power`, one of their
 // machines does meanwhile.
 Plan full_link_plan(Random& random, std::size_t machines, bool loses_power);
+// The same link also serves machine 1, which has no part in the bulk.
+Plan shared_link_plan(Random& random, std::size_t machines);
 // All ranks queue for one lock, while `victims` machines lose power 3 s apart.
 Plan in_a_row_plan(std::size_t machines, std::size_t victims);
 // A target's machine is cut off before anybody has heard it.

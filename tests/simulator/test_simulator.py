@@ -126,6 +126,12 @@ def test_a_machine_that_cannot_carry_epochs_is_expelled_and_no_other(mpi, sickne
 
 
 @pytest.mark.parametrize("machines", [5, 16])
+def test_an_uplink_that_other_machines_fill_is_no_fault(mpi, machines):
+    output = simulate(mpi, "shared-link", "--machines", machines, "--seeds", 20)
+    assert figure(output, "bulk messages") > 0 and "suspicions" not in output
+
+
+@pytest.mark.parametrize("machines", [5, 16])
 def test_a_link_that_the_job_fills_is_no_fault(mpi, machines):
     output = simulate(mpi, "full-link", "--machines", machines, "--seeds", 20)
     assert figure(output, "bulk messages") > 0 and "suspicions" not in output

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/link/dialer.hpp"
+#include "protocol/link/sounder.hpp"
 #include "unit/lone_link.hpp"
 
 namespace tidelock::protocol {
@@ -94,6 +95,34 @@ TEST(FullPath, IsDialledLateAndOnceAtATime) {
       dials.push_back(now);
   }
   EXPECT_EQ(dials, (std::vector<Time>{3600ms, 11600ms}));
+}
+
+TEST(Sounder, FindsAPathLateOnlyWhileLateAnswersKeepComing) {
+  Sounder sounder;
+  const auto trip = [&](Time sent, Time length) {
+    sounder.answered(sounder.sound(sent).value(), sent + length);
+    return sounder.is_late(sent + length);
+  };
+  EXPECT_FALSE(trip(0s, 1s));
+  EXPECT_FALSE(trip(1s, 1s));
+  EXPECT_TRUE(trip(2s, 1s));
+  EXPECT_FALSE(sounder.is_late(3s + timing::kSilenceLimit));
+  EXPECT_FALSE(trip(3s, 800ms));
+}
+
+TEST(Sounder, HoldsBackRecordsButNotTheProbesAheadOfThem) {
+  Lone link;
+  const Now now{1s, 1s};
+  link.probe_at_once(now);
+  link.flush(now);
+  std::fill_n(link.append(8, now), 8, std::byte{});
+  link.flush(now);
+  std::array<Bytes, 4> frames;
+  link.hold_back(true);
+  EXPECT_EQ(link.out.unsent(frames), 1U);
+  link.hold_back(false);
+  EXPECT_EQ(link.out.unsent(frames), 2U);
+  EXPECT_TRUE(link.frame_due());
 }
 
 TEST(FullPath, GetsNoFrameAgainThatThePeerHolds) {

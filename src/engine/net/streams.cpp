@@ -68,7 +68,8 @@ void Streams::established(Fd socket, MachineId id, const Hello& hello) {
       machine_.trial_passed(hello.dial_number)) {
     connector_.dial({id, Hello::kTrial}, hello.dial_number + 1);
   }
-  if (hello.link_index == Hello::kTrial && hello.dialler != self_ && hello.dial_number == 1) {
+  if (hello.link_index == Hello::kTrial && hello.dialler != self_ &&
+      machine_.trial_answered(hello.dial_number)) {
     connector_.dial({id, Hello::kCallBack}, 0);
   }
   if (hello.link_index == Hello::kCallBack && hello.dialler != self_) machine_.called_back();

@@ -103,13 +103,16 @@ void Detector::receive(MachineId from, const Heartbeat& heartbeat, Time now) {
 
 // A stamp that has crossed a full path is old when it comes, so it counts from its arrival. The
 // queue may grow at once by all its length, so the next gets the time that gossip takes as well.
+// One that is older than gossip explains has crossed an uplink that other machines fill.
 void Detector::follow_full_paths(const Heartbeat& heartbeat, Time now) {
   const Stamps told(heartbeat);
   const Beat next_due = own_beat(now + timing::kStampLag);
   for (MachineId machine = 0; machine < stamps_.size(); ++machine) {
     if (forgotten_[machine] || told.at(heartbeat.ages[machine]) <= stamps_[machine]) continue;
     full_[machine] = machine < heartbeat.full.size() && heartbeat.full[machine];
-    if (full_[machine] || full_[self_]) heard_[machine] = std::max(heard_[machine], next_due);
+    const Time age = (beat(now) - told.at(heartbeat.ages[machine])) * kBeat;
+    const bool has_queued = full_[machine] || full_[self_] || age > timing::kHarmless;
+    if (has_queued) heard_[machine] = std::max(heard_[machine], next_due);
   }
 }
 

@@ -42,6 +42,7 @@ class Detector {
 
   const MachineSet& silent() const { return silent_; }
   bool is_full(MachineId machine) const { return full_[machine]; }
+  bool is_any_path_full() const { return full_.any(); }
   // Whether the transfers of this machine or of that one fill its path.
   bool is_behind_full_path(MachineId machine) const { return full_[self_] || full_[machine]; }
   // When the machine's present silence began, or its last one ended.

@@ -119,7 +119,7 @@ void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time 
     send_heartbeat({from, true}, now);
   }
   if (heartbeat.wants_reply) overlay_.owe_reply(from);
-  if (!detector_.link_works(from, now) && !detector_.is_behind_full_path(from)) return;
+  if (!detector_.link_works(from, now) && !detector_.is_any_path_full()) return;
   if (heartbeat.view < views_.view()) send_views_after(heartbeat.view, from);
   news_.compare(from, heartbeat);
   retirement_.shared_news = heartbeat.news_digest;

@@ -234,6 +234,8 @@ bool Membership::is_behind_full_path(MachineId machine) const {
   return parts_->gossip.detector().is_behind_full_path(machine);
 }
 
+bool Membership::is_any_path_full() const { return parts_->gossip.detector().is_any_path_full(); }
+
 void Membership::join_round(Time now) { parts_->gossip.join_round(now); }
 
 MachineState Membership::state(MachineId machine) const {

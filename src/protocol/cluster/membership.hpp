@@ -167,6 +167,7 @@ class Membership {
   // Whether this machine's path is full, and whether either that or the other's is: see PathLoad.
   void set_path_full(bool is_full, Time now);
   bool is_behind_full_path(MachineId machine) const;
+  bool is_any_path_full() const;
 
   MachineState state(MachineId machine) const;
   MachineHealth health(MachineId machine) const;

@@ -14,8 +14,9 @@ namespace tidelock::protocol::cluster {
 class Stalls {
  public:
   // The runs of trials that earn each grade. A path that loses many packets passes a few by luck.
-  static constexpr std::array<std::uint64_t, 3> kTrialsForGrade{1, 8, 32};
-  // A machine that no witness can dial in return ends its runs here, short of the best grade.
+  static constexpr std::array<std::uint64_t, 4> kTrialsForGrade{1, 8, 9, 32};
+  // A machine that no witness can dial in return ends its runs here. One that answers such a run
+  // has shown that it can be dialled, and gets the next grade.
   static constexpr std::uint64_t kMostTrialsOneWay = kTrialsForGrade[1];
 
   Stalls(MachineId self, const Detector& detector, Time expel_after);

@@ -23,7 +23,8 @@ struct Slowness {
   std::uint32_t typical = 0;  // of other machines
 
   // TCP then carries nothing large, so the machine is not helped, and soon expelled.
-  bool loses_too_much() const { return cause == Cause::kLoss && figure >= 380; }
+  static constexpr std::uint32_t kTooMuchLoss = 380;
+  bool loses_too_much() const { return cause == Cause::kLoss && figure >= kTooMuchLoss; }
   std::uint32_t loss_to_make_up() const {
     return cause == Cause::kLoss && !loses_too_much() ? figure : 0;
   }

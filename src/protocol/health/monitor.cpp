@@ -49,6 +49,11 @@ bool Monitor::tick() {
   return !period_began_ || now - *period_began_ >= kPeriod;
 }
 
+bool Monitor::had_sound_path_within(Time span) {
+  const std::lock_guard lock(mutex_);
+  return unsound_periods_ * kPeriod < span;
+}
+
 Slowness Monitor::end_period(const Surroundings& surroundings) {
   const std::lock_guard lock(mutex_);
   const Time now = clock_();
@@ -65,6 +70,7 @@ Slowness Monitor::end_period(const Surroundings& surroundings) {
     vitals_.round_trip_us = paths.round_trip_us;
     load_test_peers_ = paths.quickest;
   }
+  unsound_periods_ = paths.is_sound ? 0 : unsound_periods_ + 1;
   vitals_.loss = paths.loss;
   vitals_.loss_on_better_half = paths.loss_on_better_half;
   // A restore's burst must not make all later work look light.

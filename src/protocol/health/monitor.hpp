@@ -36,6 +36,8 @@ class Monitor {
   // Returns whether end_period() is due.
   bool tick();
   Slowness end_period(const Surroundings& surroundings);
+  // See PathReading::is_sound.
+  bool had_sound_path_within(Time span);
 
  private:
   static constexpr int kPeriodsOfAPeak = 16;
@@ -50,6 +52,7 @@ class Monitor {
   Judge judge_;
   Vitals vitals_;
   double mean_kbit_ = 0;
+  int unsound_periods_ = 0;  // in a row
   int periods_averaged_ = 0;
   std::optional<Time> period_began_;
   std::uint64_t bytes_sent_ = 0;  // by then

@@ -2,6 +2,9 @@
 
 #include <numeric>
 
+#include "protocol/health/machine_health.hpp"
+#include "protocol/timing.hpp"
+
 namespace tidelock::protocol::health {
 namespace {
 
@@ -107,8 +110,22 @@ void Paths::read_loss(const std::vector<const Path*>& paths, Direction direction
   reading.loss_on_better_half = std::max(reading.loss_on_better_half, on_best(half));
 }
 
-PathReading Paths::end_period(const std::vector<MachineId>& trusted) {
+bool Paths::are_sound() const {
+  const auto is_timely = [](std::uint32_t round_trip) { return round_trip * 1us < timing::kLease; };
+  bool any_timely = false;
+  std::vector<const Path*> all;
+  for (const auto& [machine, path] : paths_) {
+    all.push_back(&path);
+    any_timely |= std::ranges::any_of(path.round_trips, is_timely);
+  }
+  if (!any_timely) return false;
   PathReading reading;
+  for (const Direction direction : {kIn, kOut}) read_loss(all, direction, reading);
+  return reading.loss < Slowness::kTooMuchLoss;
+}
+
+PathReading Paths::end_period(const std::vector<MachineId>& trusted) {
+  PathReading reading{.is_sound = are_sound()};
   std::vector<const Path*> read;
   std::vector<std::pair<std::uint32_t, MachineId>> medians;
   for (auto& [machine, path] : paths_) {

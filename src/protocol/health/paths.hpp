@@ -36,6 +36,8 @@ struct PathReading {
   // Over the last few periods, in the worse direction.
   Thousandths loss = 0;  // without the worst path
   Thousandths loss_on_better_half = 0;
+  // Whether any round trip was within a lease, and most packets arrive. All neighbours count.
+  bool is_sound = false;
 };
 
 class Paths {
@@ -74,6 +76,7 @@ class Paths {
     std::array<std::array<Tally, kPeriodsOfLoss>, 2> tallies{};  // by direction and period
   };
 
+  bool are_sound() const;
   bool take_back_miss(std::span<Tally> periods) const;
   static void read_loss(const std::vector<const Path*>& paths, Direction direction,
                         PathReading& reading);

@@ -1,5 +1,6 @@
-// A peer's full path explains a late link only while this machine's other paths are sound. So it
-// must keep passing trials meanwhile, or it could be sick and stay for as long as the peer is busy.
+// Another machine's full path explains a late link only while this one's other paths are sound. So
+// it must keep passing trials meanwhile, or it could be sick and stay for as long as the work
+// lasts.
 //
 // Every `now` is running time.
 #pragma once
@@ -11,6 +12,10 @@ namespace tidelock::protocol {
 
 class Alibi {
  public:
+  // In a row. The slowest sound path passes them before a link that has lost its excuse complains.
+  static constexpr int kTrials = 5;
+  static_assert(kTrials * timing::kTrialLimit < timing::kStallLimit + timing::kTrialsTake);
+
   void need(Time now) {
     if (now - needed_at_ >= timing::kStallLimit) proved_at_ = now;
     needed_at_ = now;
@@ -19,6 +24,9 @@ class Alibi {
 
   bool wants_proof(Time now) const {
     return now - needed_at_ < timing::kProbeEvery && now - proved_at_ >= timing::kStallLimit / 2;
+  }
+  bool is_overdue(Time now) const {
+    return now - proved_at_ >= timing::kStallLimit / 2 + timing::kTrialsTake;
   }
   bool holds(Time now) const { return now - proved_at_ < timing::kStallLimit; }
 

@@ -82,6 +82,7 @@ class Link {
   Time round_trip() const { return round_trip_; }
   // Whether it has waited for longer than a lease, even if work explains that.
   bool is_late(Time running) const { return stuck_.is_late(running); }
+  bool is_limping(Time running) const { return stuck_.is_limping(running); }
   // Its connection has carried more than probes, so a new one would do no better.
   void moved(Time running) {
     if (stalled_since_) stalled_since_ = running;
@@ -91,9 +92,14 @@ class Link {
     if (behind_full_path_) moved(running);
     stuck_.stirred(running);
   }
-  // Says in each tick whether the path of either machine is full: see PathLoad.
+  // Says in each tick whether a full path explains its delays: see PathLoad.
   void set_behind_full_path(bool is_behind, Time running);
   bool is_behind_full_path() const { return behind_full_path_; }
+  // Says in each tick whether its records are to wait: see Sounder.
+  void hold_back(bool holds) {
+    answer_due_ |= out.is_held_back() && !holds;  // so that they leave
+    out.hold_back(holds);
+  }
   bool is_stalled(Now now) const {
     return stalled_since_ && now.running - *stalled_since_ >= timing::kProbeEvery;
   }

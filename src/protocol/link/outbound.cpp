@@ -55,7 +55,10 @@ void Outbound::restart() {
 std::size_t Outbound::unsent(std::span<Bytes> frames) const {
   if (!has_unsent()) return 0;
   const std::size_t count = std::min(frames.size(), frames_.size() - next_);
-  for (std::size_t i = 0; i < count; ++i) frames[i] = frames_[next_ + i].bytes.view();
+  for (std::size_t i = 0; i < count; ++i) {
+    frames[i] = frames_[next_ + i].bytes.view();
+    if (held_back_ && frames[i].size() > sizeof(FrameHeader)) return i;
+  }
   return count;
 }
 

@@ -31,6 +31,9 @@ class Outbound {
   // Fills `frames` with those to send next, and returns how many it used.
   std::size_t unsent(std::span<Bytes> frames) const;
   bool has_unsent() const { return next_ + withheld_ < frames_.size(); }
+  // While it is, no frame with records is offered, nor any behind one.
+  void hold_back(bool holds) { held_back_ = holds; }
+  bool is_held_back() const { return held_back_; }
   void sent(std::size_t frames);
   // Sends again from the first frame that is not known to have arrived.
   void restart();
@@ -51,6 +54,7 @@ class Outbound {
   // The bytes of the frames that are kept, and of those that no longer are.
   std::size_t backlog() const { return backlog_; }
   std::uint64_t acknowledged_bytes() const { return acknowledged_bytes_; }
+  bool has_bulk() const { return backlog_ >= kLeastBulk; }
   // When the oldest unacknowledged frame with records was sealed.
   std::optional<Time> waiting_since() const;
   void trim() {
@@ -59,6 +63,8 @@ class Outbound {
   }
 
  private:
+  static constexpr std::size_t kLeastBulk = 16 * 1024;
+
   struct Frame {
     Buffer bytes;
     Time sealed;
@@ -74,6 +80,7 @@ class Outbound {
   std::uint64_t offered_ = 0;  // the sequence number of the last lone frame
   std::size_t backlog_ = 0;
   std::uint64_t acknowledged_bytes_ = 0;
+  bool held_back_ = false;
 };
 
 }  // namespace tidelock::protocol

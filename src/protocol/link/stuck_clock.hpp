@@ -29,6 +29,8 @@ class StuckClock {
   void excuse_by_work(Time now);
   // Whether the wait has outlasted a lease, explained or not.
   bool is_late(Time now) const;
+  // The same, while answers still come.
+  bool is_limping(Time now) const;
   // Nothing could leave until now.
   void connected_at_last(Time now);
 
@@ -38,6 +40,7 @@ class StuckClock {
     Time since;  // the same, moved on by the time that work explains
     Time unanswered_since;
     Time stirred_at;
+    Time answered_at = kLongAgo;  // once it was late
     int answers_wanted = 0;
   };
 

@@ -1,0 +1,70 @@
+// With whom a machine tries new connections, and what follows from those that pass. They decide
+// which end of a stuck link is at fault (see Stalls), and give a machine its Alibi.
+#include "base/scramble.hpp"
+#include "protocol/cluster/stalls.hpp"
+#include "protocol/machine.hpp"
+
+namespace tidelock::protocol {
+namespace {
+
+using cluster::Stalls;
+
+constexpr int kMostStrangers = 2;  // at a time
+
+// Adds some of the machines that are `fit`, and others the next time.
+void add_strangers(std::vector<MachineId>& found, std::size_t machines, Time now, const auto& fit) {
+  const std::size_t first = scramble(now / timing::kProbeEvery) % machines;
+  const std::size_t most = found.size() + kMostStrangers;
+  for (std::size_t step = 0; step < machines && found.size() < most; ++step) {
+    const auto each = static_cast<MachineId>((first + step) % machines);
+    if (fit(each) && std::ranges::count(found, each) == 0) found.push_back(each);
+  }
+}
+
+}  // namespace
+
+std::vector<MachineId> Machine::witnesses() {
+  return ask_membership([this](const Membership& all) {
+    const Time now = running();
+    const auto is_live = [&](MachineId each) {
+      return each != self_ && all.state(each) == MachineState::kLive;
+    };
+    std::vector<MachineId> found = all.witnesses();
+    if (!found.empty()) {
+      // Every neighbour may be at fault itself, and the stuck pair may connect the other way.
+      add_strangers(found, directory_.machines(), now, is_live);
+      add_strangers(found, directory_.machines(), now,
+                    [&](MachineId each) { return all.state(each) == MachineState::kUnreachable; });
+      return found;
+    }
+    if (!alibi_.wants_proof(now)) return found;
+
+    const auto is_full = [&](MachineId each) { return all.is_behind_full_path(each); };
+    found = all.lifelines();
+    std::erase_if(found, [&](MachineId each) { return !is_live(each) || is_full(each); });
+    // With no such path to try, heartbeats must do. They get through as the queues drain.
+    if (found.empty() && monitor_.had_sound_path_within(timing::kLongestStarving))
+      alibi_.prove(now);
+    // All neighbours may lie beyond an uplink that is full. One end of its bulk is on this side.
+    if (alibi_.is_overdue(now)) {
+      add_strangers(found, directory_.machines(), now,
+                    [&](MachineId each) { return is_live(each) && is_full(each); });
+    }
+    return found;
+  });
+}
+
+bool Machine::trial_passed(std::uint64_t trials) {
+  tell_membership(&Membership::trial_passed, trials);
+  if (trials >= Alibi::kTrials) alibi_.prove(running());
+  const bool can_be_dialled = running() - called_back_at_ < timing::kStallLimit;
+  return !witnesses().empty() && (can_be_dialled || trials < Stalls::kMostTrialsOneWay);
+}
+
+// This is all that a machine can show if firewalls let it dial nobody.
+bool Machine::trial_answered(std::uint64_t trials) {
+  if (trials == Stalls::kMostTrialsOneWay) tell_membership(&Membership::trial_passed, trials + 1);
+  return trials == 1;
+}
+
+}  // namespace tidelock::protocol
