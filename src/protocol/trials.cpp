@@ -43,8 +43,7 @@ std::vector<MachineId> Machine::witnesses() {
     found = all.lifelines();
     std::erase_if(found, [&](MachineId each) { return !is_live(each) || is_full(each); });
     // With no such path to try, heartbeats must do. They get through as the queues drain.
-    if (found.empty() && monitor_.had_sound_path_within(timing::kLongestStarving))
-      alibi_.prove(now);
+    if (found.empty() && monitor_.has_sound_path()) alibi_.prove(now);
     // All neighbours may lie beyond an uplink that is full. One end of its bulk is on this side.
     if (alibi_.is_overdue(now)) {
       add_strangers(found, directory_.machines(), now,

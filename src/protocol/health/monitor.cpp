@@ -1,5 +1,6 @@
 #include "protocol/health/monitor.hpp"
 
+#include "protocol/timing.hpp"
 #include "wire/record.hpp"
 
 namespace tidelock::protocol::health {
@@ -49,9 +50,9 @@ bool Monitor::tick() {
   return !period_began_ || now - *period_began_ >= kPeriod;
 }
 
-bool Monitor::had_sound_path_within(Time span) {
+bool Monitor::has_sound_path() {
   const std::lock_guard lock(mutex_);
-  return unsound_periods_ * kPeriod < span;
+  return !loses_too_much_ && late_periods_ * kPeriod < timing::kLongestStarving;
 }
 
 Slowness Monitor::end_period(const Surroundings& surroundings) {
@@ -70,7 +71,8 @@ Slowness Monitor::end_period(const Surroundings& surroundings) {
     vitals_.round_trip_us = paths.round_trip_us;
     load_test_peers_ = paths.quickest;
   }
-  unsound_periods_ = paths.is_sound ? 0 : unsound_periods_ + 1;
+  late_periods_ = paths.any_timely ? 0 : late_periods_ + 1;
+  loses_too_much_ = paths.loses_too_much;
   vitals_.loss = paths.loss;
   vitals_.loss_on_better_half = paths.loss_on_better_half;
   // A restore's burst must not make all later work look light.

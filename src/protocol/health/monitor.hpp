@@ -36,8 +36,8 @@ class Monitor {
   // Returns whether end_period() is due.
   bool tick();
   Slowness end_period(const Surroundings& surroundings);
-  // See PathReading::is_sound.
-  bool had_sound_path_within(Time span);
+  // Whether most packets arrive, and some came back within a lease not long ago.
+  bool has_sound_path();
 
  private:
   static constexpr int kPeriodsOfAPeak = 16;
@@ -52,7 +52,8 @@ class Monitor {
   Judge judge_;
   Vitals vitals_;
   double mean_kbit_ = 0;
-  int unsound_periods_ = 0;  // in a row
+  int late_periods_ = 0;  // in a row
+  bool loses_too_much_ = false;
   int periods_averaged_ = 0;
   std::optional<Time> period_began_;
   std::uint64_t bytes_sent_ = 0;  // by then

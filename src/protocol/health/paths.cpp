@@ -110,7 +110,7 @@ void Paths::read_loss(const std::vector<const Path*>& paths, Direction direction
   reading.loss_on_better_half = std::max(reading.loss_on_better_half, on_best(half));
 }
 
-bool Paths::are_sound() const {
+PathReading Paths::read_all() const {
   const auto is_timely = [](std::uint32_t round_trip) { return round_trip * 1us < timing::kLease; };
   bool any_timely = false;
   std::vector<const Path*> all;
@@ -118,14 +118,14 @@ bool Paths::are_sound() const {
     all.push_back(&path);
     any_timely |= std::ranges::any_of(path.round_trips, is_timely);
   }
-  if (!any_timely) return false;
+  if (all.empty()) return {};
   PathReading reading;
   for (const Direction direction : {kIn, kOut}) read_loss(all, direction, reading);
-  return reading.loss < Slowness::kTooMuchLoss;
+  return {.any_timely = any_timely, .loses_too_much = reading.loss >= Slowness::kTooMuchLoss};
 }
 
 PathReading Paths::end_period(const std::vector<MachineId>& trusted) {
-  PathReading reading{.is_sound = are_sound()};
+  PathReading reading = read_all();
   std::vector<const Path*> read;
   std::vector<std::pair<std::uint32_t, MachineId>> medians;
   for (auto& [machine, path] : paths_) {

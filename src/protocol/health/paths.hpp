@@ -36,8 +36,9 @@ struct PathReading {
   // Over the last few periods, in the worse direction.
   Thousandths loss = 0;  // without the worst path
   Thousandths loss_on_better_half = 0;
-  // Whether any round trip was within a lease, and most packets arrive. All neighbours count.
-  bool is_sound = false;
+  // For these two, all neighbours count.
+  bool any_timely = false;  // some round trip was within a lease
+  bool loses_too_much = false;
 };
 
 class Paths {
@@ -76,7 +77,7 @@ class Paths {
     std::array<std::array<Tally, kPeriodsOfLoss>, 2> tallies{};  // by direction and period
   };
 
-  bool are_sound() const;
+  PathReading read_all() const;
   bool take_back_miss(std::span<Tally> periods) const;
   static void read_loss(const std::vector<const Path*>& paths, Direction direction,
                         PathReading& reading);
