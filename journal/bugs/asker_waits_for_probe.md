@@ -24,4 +24,4 @@ Another thread could send that answer at once, without the acknowledgment, which
 
 **Fix.** The answer becomes due when the whole frame has been acted on. Neither fix costs anything.
 
-**Test.** `DataPathTest.ADeadRanksLastRecordsAreAcknowledgedEvenIfAnotherThreadAnswersFirst`. The storm's test is strict again.
+**Test.** `DataPathTest.ADeadRanksLastRecordsAreAcknowledgedEvenIfAnotherThreadAnswersFirst`. The storm still shows such waits, so there is another cause, and its test keeps its mark.
