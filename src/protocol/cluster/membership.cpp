@@ -109,9 +109,9 @@ struct Membership::Parts {
       calls.emplace_back([=, this] { host.rank_news({item.detail, item.subject, item.version}); });
       return;
     }
-    const RankEnd end{item.subject, static_cast<std::int32_t>(item.detail), item.detail >> 32 != 0,
-                      item.version};
-    if (!end.finalizing && directory.family_of(end.rank) == kFirstWorld) {
+    const RankEnd end{item.subject, static_cast<std::int32_t>(item.detail),
+                      (item.detail >> 32 & 1) != 0, item.version, (item.detail >> 33 & 1) != 0};
+    if (!end.finalizing && !end.called_off && directory.family_of(end.rank) == kFirstWorld) {
       first.judge.count_failure(end.rank);
     }
     later.rank_failed(end);
@@ -233,6 +233,8 @@ void Membership::set_path_full(bool is_full, Time /*now*/) {
 bool Membership::is_behind_full_path(MachineId machine) const {
   return parts_->gossip.detector().is_behind_full_path(machine);
 }
+
+bool Membership::is_any_path_full() const { return parts_->gossip.detector().is_any_path_full(); }
 
 void Membership::join_round(Time now) { parts_->gossip.join_round(now); }
 

@@ -1,5 +1,6 @@
 #include "protocol/health/monitor.hpp"
 
+#include "protocol/timing.hpp"
 #include "wire/record.hpp"
 
 namespace tidelock::protocol::health {
@@ -49,6 +50,11 @@ bool Monitor::tick() {
   return !period_began_ || now - *period_began_ >= kPeriod;
 }
 
+bool Monitor::has_sound_path() {
+  const std::lock_guard lock(mutex_);
+  return !loses_too_much_ && late_periods_ * kPeriod < timing::kLongestStarving;
+}
+
 Slowness Monitor::end_period(const Surroundings& surroundings) {
   const std::lock_guard lock(mutex_);
   const Time now = clock_();
@@ -65,6 +71,8 @@ Slowness Monitor::end_period(const Surroundings& surroundings) {
     vitals_.round_trip_us = paths.round_trip_us;
     load_test_peers_ = paths.quickest;
   }
+  late_periods_ = paths.any_timely ? 0 : late_periods_ + 1;
+  loses_too_much_ = paths.loses_too_much;
   vitals_.loss = paths.loss;
   vitals_.loss_on_better_half = paths.loss_on_better_half;
   // A restore's burst must not make all later work look light.
