@@ -35,13 +35,15 @@ struct RankEnd {
   Rank rank = 0;
   std::int32_t wait_status = 0;  // as from waitpid
   bool finalizing = false;
-  std::uint32_t owed = 0;  // the bits of the machines that may lack some of its last records
+  std::uint32_t owed = 0;   // the bits of the machines that may lack some of its last records
+  bool called_off = false;  // its world was, so it has done no work and is no loss
 };
 
 // The state of this machine's ranks of one world. Every field only ever moves away from its
 // default.
 struct LocalProgress {
   static constexpr std::int32_t kSaveUnwritten = -1;  // in place of an exit code
+  static constexpr std::int32_t kOutputLost = -3;     // likewise
 
   bool initialized = false;     // some rank has called MPI_Init
   bool tolerant = false;        // some rank has set an error handler
@@ -56,6 +58,7 @@ struct LocalProgress {
   bool leftovers = false;          // the ranks have ended, and left processes running
   bool writes_last_saves = false;  // to the checkpoint folder, since the job is about to end
   AttemptProgress attempt;
+  bool holds_output = false;  // see Machine::hold_end(); this one comes and goes
 };
 
 struct Verdict {
@@ -120,6 +123,8 @@ class Membership {
     // Asks for join_round(), once the host has acted on every earlier call: see cluster::Rounds.
     virtual void round_due() {}
 
+    // Comes before the directory counts the world's ranks. It may not call back.
+    virtual void make_room_for_world(WorldId /*world*/) {}
     // Every machine is told of the same worlds and verdicts, in the same order. The world is in the
     // directory already. `missed` is empty unless it has ranks here.
     virtual void world_added(WorldId /*world*/, const EarlierNews& /*missed*/) {}
@@ -167,6 +172,7 @@ class Membership {
   // Whether this machine's path is full, and whether either that or the other's is: see PathLoad.
   void set_path_full(bool is_full, Time now);
   bool is_behind_full_path(MachineId machine) const;
+  bool is_any_path_full() const;
 
   MachineState state(MachineId machine) const;
   MachineHealth health(MachineId machine) const;

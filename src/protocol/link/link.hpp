@@ -72,6 +72,8 @@ class Link {
   // The same, unless there has been a probe or a round trip lately.
   void check(Now now);
   void answer() { answer_due_ = true; }
+  // The same once all of in.front() has been acted on, so that the answer acknowledges it.
+  void acknowledge_front() { front_awaits_answer_ = true; }
   bool frame_due() const { return probe_due_ || answer_due_ || must_ask(); }
   // The running time since which a probe has gone unanswered and nothing has moved. A new
   // connection may help then.
@@ -82,6 +84,7 @@ class Link {
   Time round_trip() const { return round_trip_; }
   // Whether it has waited for longer than a lease, even if work explains that.
   bool is_late(Time running) const { return stuck_.is_late(running); }
+  bool is_limping(Time running) const { return stuck_.is_limping(running); }
   // Its connection has carried more than probes, so a new one would do no better.
   void moved(Time running) {
     if (stalled_since_) stalled_since_ = running;
@@ -91,9 +94,14 @@ class Link {
     if (behind_full_path_) moved(running);
     stuck_.stirred(running);
   }
-  // Says in each tick whether the path of either machine is full: see PathLoad.
+  // Says in each tick whether a full path explains its delays: see PathLoad.
   void set_behind_full_path(bool is_behind, Time running);
   bool is_behind_full_path() const { return behind_full_path_; }
+  // Says in each tick whether its records are to wait: see Sounder.
+  void hold_back(bool holds) {
+    answer_due_ |= out.is_held_back() && !holds;  // so that they leave
+    out.hold_back(holds);
+  }
   bool is_stalled(Now now) const {
     return stalled_since_ && now.running - *stalled_since_ >= timing::kProbeEvery;
   }
@@ -162,6 +170,7 @@ class Link {
   std::size_t unacknowledged_ = 0;  // bytes acted on since our last frame
   bool probe_due_ = false;
   bool answer_due_ = false;
+  bool front_awaits_answer_ = false;
 };
 
 }  // namespace tidelock::protocol
