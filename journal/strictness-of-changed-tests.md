@@ -37,9 +37,9 @@ The stricter simulator passed its own tests, 5,000 random seeds, 2,000 with `--p
 
 | Test | What has gone | To restore it |
 |---|---|---|
-| `epochs/freed_is_failed` | No call reaches the freed window now, so the case cannot show its own bug. `ServerTest.AFreedWindow…` covers the engine's answer, but not the library's | A case in which a window is freed alone without a cut-off |
-| `traffic_keeps_its_order` | Its datagrams were lost and repeated; now its network is sound. The audit's `rally` trials still do that to messages | Run it under the rules of `engine/test_datagrams.py` |
 | `checkpoint_calls_fail_without_a_majority` | That the refused save kept the old checkpoint. Nobody can restore after a cut-off | Not possible in that job |
+
+Two more were left at first, and have [since been restored](checks/leads-in-messages.md#tests-that-had-been-weakened).
 
 ## As strict
 
