@@ -192,6 +192,7 @@ CASE(a_cancellation_meets_its_match) {
     CHECK(!cancel(request));
     return touch("answered");
   }
+  CHECK_MPI(MPI_Probe(0, 0, world, MPI_STATUS_IGNORE));  // so that the match stores its bytes
   const auto before = signal(SIGSEGV, [](int) {
     touch("matching");
     await_file("answered");

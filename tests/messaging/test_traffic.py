@@ -43,7 +43,6 @@ def test_traffic_whose_datagrams_are_lost_and_repeated(mpi, network, tmp_path):
     eventually(each_has_struck, story=lambda: [job.output for job in jobs])
     untried.unlink()
     assert [passed(job.wait()) for job in jobs] == [[0], [1]]
-    print([net.nft(host, "list table ip faults") for host in net.hosts])
 
 
 @pytest.mark.parametrize(
