@@ -19,6 +19,6 @@
 **What no runtime can do.** The wait still needs the receiver's machine. While that is silent, the sender cannot know whether the message was received, and could end the wait only by never cancelling anything.
 The wait for a cancelled receive that has matched a long message needs the sender's bytes, and so its calls.
 
-**Cost.** A fenced store for each matched offer, and one more short message for each matched probe of one. A message that leaves at once pays a test of a flag. None of this was timed. The mailbox and the records changed, which no file stores.
+**Cost.** A fenced store for each matched offer, and one more short message for each matched probe of one. A message that leaves at once pays a test of a flag. Those were not timed. Within a machine a cancellation now passes the engine, which took 13 µs at best, and 8 ms on a host with a load of 700. The mailbox and the records changed, which no file stores.
 
 **Tests.** `messages/cancel_waits` and `test_the_wait_for_a_cancelled_send_is_local`. That holds the receiver in a page fault between its match and its answer, to force the race.
