@@ -7,7 +7,7 @@ A dead rank's delayed put could [replace a write made through another rank's win
 | Compare the bytes before and after the question to the origin | Not built. It misses a write of the same value, and the comparison is not atomic with the write |
 | Common dates, under one mutex round each check and write | Not built. A rank that keeps locking its window would overtake the write for ever, and no server can keep another's locks out |
 | One server for all such windows | Not built. A window becomes an alias late, and its epochs cannot move |
-| **One turn for the machine's aliased windows** | Chosen. A window that gets the turn after another counts as used until now, so the old rule for freed windows does the rest |
+| **One turn for the machine's aliased windows** | Chosen. A window that gets the turn takes over [the dates of the others' uses](bugs/alias_convoy.md), and the old rule for released locks does the rest |
 
 Nothing changes until another machine writes to shared memory, so programs on one machine keep their gates. That first write waits for a round of all servers, which closes the gates of the aliases.
 
@@ -23,4 +23,4 @@ Nothing changes until another machine writes to shared memory, so programs on on
 | Shared | 2,173 to 3,398 | 19 to 41 | 2.1 to 3.8 | 2.1 to 4.2 |
 | Exclusive | 1,717 to 2,192 | 20 to 28 | 0.7 to 1.4 | 1.9 to 2.0 |
 
-A write from afar into shared memory also waits for a round whenever some rank of that machine has attached or detached a region since the last.
+A write from afar into shared memory also waits for a round whenever some rank of that machine has attached or detached a region since the last. With one attachment for each epoch, a tester (a model) measured such puts as 4 to 5 times slower.

@@ -8,6 +8,6 @@
 
 **Fix.** It asks through C calls. If over 4,096 young objects are missing from the collector's count, it runs the collection that would have been due. Always collecting only the youngest would reset the count, and older cycles would stay for ever.
 
-**Cost.** Such a script pays for collections that it used to escape.
+**Cost.** Such a script pays for collections that it used to escape. One that replaces 10,000 objects a step, beside 2 million others, took a tester (a model) about twice as long.
 
 **Tests.** `python/python_swallowed_signal` and `python_young_particles`.

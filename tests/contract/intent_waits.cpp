@@ -237,6 +237,32 @@ CASE(a_thread_joins_its_ranks_epochs_ahead_of_the_other_kind) {
   }
 }
 
+// A long epoch stays open, so spells would otherwise grow for as long as the fault lasts.
+CASE(nobody_is_held_back_for_a_waiter_that_has_stopped) {
+  StagedWindow window;
+  if (me == holder) {
+    window.hold(kTarget);
+    cue("held");
+    await_blocked("asking");
+    const double struck = inject(next);
+    std::thread([&] {
+      for (double asked = now(); asked < struck + 2 * kBound; asked = now()) {
+        CHECK_MPI(window.write_epoch(kBystander, 0, 1));
+        CHECK_WITHIN(3, std::max(asked, struck + kBound));
+        sleep_for(0.01);
+      }
+    }).join();
+    wake(next);
+    CHECK_MPI(window.unlock(kTarget));
+  } else if (me == next) {
+    await("held");
+    cue_call("asking");
+    CHECK_MPI(MPI_Win_lock_all(0, window.win));
+    MPI_Win_unlock_all(window.win);
+    CHECK_WITHIN(kBound, await("woken"));
+  }
+}
+
 // A fifth rank keeps the majority.
 CASE(the_arbiter_and_a_holder_are_lost_together) {
   StagedWindow window;

@@ -92,6 +92,11 @@ def test_long_overlapping_epochs_of_threads_let_the_other_kind_in(case):
     case("long_overlapping_epochs_of_threads_let_the_other_kind_in", threads=1)
 
 
+@each("fault", ["pause", "freeze"])
+def test_nobody_is_held_back_for_a_waiter_that_has_stopped(case, fault):
+    case("nobody_is_held_back_for_a_waiter_that_has_stopped", fault=fault, threads=1)
+
+
 def test_an_idle_holder_of_the_other_kind_loses_its_lock(case):
     name = "an_idle_holder_of_the_other_kind_loses_its_lock"
     case(name, limit=4, options=["--hold-limit", 4])

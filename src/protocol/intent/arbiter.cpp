@@ -55,10 +55,15 @@ void Arbiter::advance() {
   if (is_joinable_) grant(opposite_of(goal_));
 }
 
+// A waiter whose machine has been given up counts again when that returns.
 Intent Arbiter::next_goal() {
-  if (goal_ != Intent::kEither && !waiters(goal_).empty()) return goal_;
+  const auto is_wanted = [&](Intent intent) {
+    return std::ranges::any_of(waiters(intent),
+                               [&](auto& each) { return self_.is_live(each.first); });
+  };
+  if (goal_ != Intent::kEither && is_wanted(goal_)) return goal_;
   for (const Intent intent : {Intent::kExclusive, Intent::kAll}) {
-    if (!waiters(intent).empty()) return intent;
+    if (is_wanted(intent)) return intent;
   }
   return recalled_.empty() ? goal_ : Intent::kEither;  // those who wanted it have gone
 }

@@ -17,7 +17,9 @@ class Arbiter {
   void hear(Rank member, const wire::IntentRecord& status);
   void tick();
   // Whether it needs ticks.
-  bool is_busy() const { return !recalled_.empty(); }
+  bool is_busy() const {
+    return !recalled_.empty() || !waiters_[0].empty() || !waiters_[1].empty();
+  }
   // A recalled member that another arbiter may reach sooner.
   std::optional<Rank> stuck_member() const;
   // Sends those who wait to the arbiter of the present term, which is now a later one.

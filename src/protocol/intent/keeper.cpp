@@ -153,7 +153,9 @@ std::uint8_t Keeper::read_use() const {
 
 void Keeper::follow_rank() {
   const std::uint8_t use = read_use();
-  const Intent wanted = (use & Slot::kWaiting) != 0 ? wire::intent_in(use) : Intent::kNone;
+  // Nobody is held back for a rank that is paused.
+  const bool waits = (use & Slot::kWaiting) != 0 && condition_ != Condition::kPaused;
+  const Intent wanted = waits ? wire::intent_in(use) : Intent::kNone;
   if (wanted != Intent::kNone && wanted != held_) recall();
   if (recalled_at_ && read_use() != bits_of(held_)) {
     take(Intent::kNone, false);

@@ -24,7 +24,7 @@ class Keeper {
   // Whether it needs ticks.
   bool is_busy() const {
     return recalled_at_ || wanted_ != wire::Intent::kNone || question_ ||
-           (arbiter_ && arbiter_->is_busy());
+           (read_use() & wire::IntentSlot::kWaiting) != 0 || (arbiter_ && arbiter_->is_busy());
   }
   // The window is freed here, so another member must arbitrate.
   void leave();

@@ -2,9 +2,10 @@
 // own.
 //
 // From the first such write on, the machine's aliased windows take turns, and their gates take no
-// lock and no write. A window needs the turn to grant a lock or to apply a write. If another has
-// been used since its last turn, it counts as used until now, so its far writers are asked as
-// holding.cpp says. It keeps the turn until they have answered or are overdue.
+// lock and no write. A window needs the turn to grant a lock or to apply a write. With the turn it
+// gets the dates of the others' uses, so its far writers are asked as holding.cpp says. It keeps
+// the turn until they have answered or are overdue. A use is dated by its arrival, so one answer
+// serves a whole line of windows.
 #include "protocol/rma/server.hpp"
 
 namespace tidelock::protocol {
@@ -21,6 +22,7 @@ void Server::mark_aliases() {
     shut_gate(target);
     target.is_aliased = true;
   }
+  host_.aliases().note_use(nullptr, kOwnMachine, host_.lease_time());
 }
 
 bool Server::may_follow_aliases(Epoch& writer) {
@@ -34,11 +36,9 @@ bool Server::may_follow_aliases(Epoch& writer) {
 
 bool Server::ask_for_turn(Target& target) {
   if (!target.in_line.is_linked()) in_line_.push_back(target);
-  const Aliases::Turn turn = host_.aliases().ask(target);
-  if (turn == Aliases::Turn::kLater) defer(target);
-  if (turn == Aliases::Turn::kAfterAnother)
-    target.released.note(kOwnMachine, target.aliases_used_by = host_.lease_time());
-  return target.has_turn = turn != Aliases::Turn::kLater;
+  target.has_turn = host_.aliases().ask(target, target.uses_of_aliases);
+  target.has_turn ? target.released.cover(target.uses_of_aliases) : defer(target);
+  return target.has_turn;
 }
 
 void Server::pass_turns_on() {
@@ -46,7 +46,8 @@ void Server::pass_turns_on() {
   for (auto place = in_line_.begin(); place != in_line_.end();) {
     Target& target = *place++;
     const auto is_asked = [&](const Epoch& epoch) {
-      return epoch.wanted_at < target.aliases_used_by && !epoch.is_overdue(now);
+      return epoch.wanted_at < target.uses_of_aliases.latest_apart_from(epoch.source) &&
+             !epoch.is_overdue(now);
     };
     if (!target.has_turn || std::ranges::any_of(target.unsure, is_asked) ||
         std::ranges::any_of(target.backed_up, is_asked)) {

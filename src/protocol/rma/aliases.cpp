@@ -21,7 +21,6 @@ void Aliases::make_round(const std::function<void(void (Server::*)())>& each_ser
     each_server(&Server::mark_aliases);
     lock.lock();
     found_ = std::max(found_, wanted);
-    last_user_ = nullptr;
   }
   lock.unlock();
   each_server(&Server::retry);
@@ -38,11 +37,12 @@ bool Aliases::are_wanted() {
   return wanted_ != 0;
 }
 
-Aliases::Turn Aliases::ask(const Target& window) {
+bool Aliases::ask(const Target& window, Beginnings& uses) {
   const std::lock_guard lock(mutex_);
   if (std::ranges::find(line_, &window) == line_.end()) line_.push_back(&window);
-  if (line_.front() != &window) return Turn::kLater;
-  return std::exchange(last_user_, &window) == &window ? Turn::kAgain : Turn::kAfterAnother;
+  if (line_.front() != &window) return false;
+  if (std::exchange(last_user_, &window) != &window) uses = uses_;
+  return true;
 }
 
 void Aliases::pass_on(const Target& window) {
@@ -50,9 +50,10 @@ void Aliases::pass_on(const Target& window) {
   if (std::erase(line_, &window) != 0 && !line_.empty()) call_round();
 }
 
-void Aliases::interrupt(const Target& window) {
+void Aliases::note_use(const Target* window, Source source, Time by) {
   const std::lock_guard lock(mutex_);
-  if (last_user_ != &window) last_user_ = nullptr;
+  uses_.note(source, by);
+  if (last_user_ != window) last_user_ = nullptr;
 }
 
 void Aliases::forget(const Target& window) {

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "base/mutex.hpp"
+#include "protocol/rma/beginnings.hpp"
 
 namespace tidelock::protocol {
 
@@ -15,8 +16,6 @@ struct Target;
 
 class Aliases {
  public:
-  enum class Turn : std::uint8_t { kLater, kAfterAnother, kAgain };
-
   // `call_round` must have make_round() called soon, by a thread that has no server locked.
   explicit Aliases(std::function<void()> call_round) : call_round_(std::move(call_round)) {}
   // `each_server` calls that method of every server.
@@ -27,11 +26,12 @@ class Aliases {
   // Whether anybody has asked that.
   bool are_wanted();
 
-  // The window has the turn, or its place in the line, until pass_on().
-  Turn ask(const Target& window);
+  // The window has the turn, or its place in the line, until pass_on(). With the turn, `uses` gets
+  // the dates of the others' uses.
+  bool ask(const Target& window, Beginnings& uses);
   void pass_on(const Target& window);
-  // The window has been used out of turn.
-  void interrupt(const Target& window);
+  // Only an unlock comes out of turn. A null window is one that nobody has watched.
+  void note_use(const Target* window, Source source, Time by);
   void forget(const Target& window);
 
  private:
@@ -43,7 +43,8 @@ class Aliases {
   std::uint64_t wanted_ = 0;  // changes
   std::uint64_t found_ = 0;
   std::deque<const Target*> line_;  // the first has the turn
-  const Target* last_user_ = nullptr;
+  Beginnings uses_;
+  const Target* last_user_ = nullptr;  // it knows of all uses but its own
 };
 
 }  // namespace tidelock::protocol

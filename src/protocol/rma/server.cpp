@@ -122,7 +122,7 @@ void Server::handle(const wire::Record& request, Arrival arrival) {
   if (!epoch->as_held.is_linked()) epoch->held_since = Time::max(), epoch->alias_changes = 0;
   if (epoch->remote) {
     if (request.header.kind == Kind::kOperation) epoch->acted_by = epoch->delivered_by;
-  } else if (request.header.kind == Kind::kSync) {
+  } else if (request.header.kind == Kind::kSync || epoch->target->is_aliased) {
     epoch->acted_by = host_.lease_time();  // not all of a local rank's accesses are records
   }
   Target& target = *epoch->target;
@@ -227,6 +227,7 @@ void Server::grant(Epoch& epoch) {
   target.lock.grant(epoch);
   target.granted.note(epoch.source, epoch.arrived_by);
   target.locked.note(epoch.source, epoch.arrived_by);
+  tell_aliases(epoch, epoch.arrived_by);
   target.ledger.open();
   target.seats_wanted |= epoch.wants_seat;
   epoch.since = epoch.last_used = now_;
@@ -314,8 +315,9 @@ bool Server::operate(Epoch& epoch, Bytes body) {
                                        : operation.apply(*target.memory, fetched);
   target.written |= outcome.wrote;
   target.may_have_written |= outcome.wrote;
+  if (outcome.wrote) tell_aliases(epoch, epoch.acted_by);
   if (outcome.wrote && !epoch.exclusive()) {
-    if (!epoch.remote) epoch.acted_by = host_.lease_time();
+    if (!epoch.remote && !target.is_aliased) epoch.acted_by = host_.lease_time();
     target.shared_writes.note(operation.effect(),
                               {operation.outline(), epoch.source, epoch.acted_by});
   }
@@ -408,7 +410,7 @@ void Server::leave_queue(Epoch& epoch) {
   Target& target = *epoch.target;
   target.lock.remove(epoch);
   if (epoch.state != Epoch::State::kWaiting) target.released.note(epoch.source, epoch.acted_by);
-  if (target.is_aliased && epoch.state != Epoch::State::kWaiting) host_.aliases().interrupt(target);
+  if (epoch.state != Epoch::State::kWaiting) tell_aliases(epoch, epoch.acted_by);
   if (target.lock.holding() == 0) target.shared_writes.move_to(target.released);
   if (epoch.direct) target.comparison_after_stores = target.digests.next_comparison();
 }

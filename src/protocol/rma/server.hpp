@@ -241,6 +241,9 @@ class Server {
   bool has_turn(Target& target) { return !target.is_aliased || ask_for_turn(target); }
   bool ask_for_turn(Target& target);
   void pass_turns_on();
+  void tell_aliases(const Epoch& user, Time by) {
+    if (user.target->is_aliased) host_.aliases().note_use(user.target, user.source, by);
+  }
 
   // slices.cpp
   void schedule(Target& target);

@@ -45,7 +45,7 @@ struct Target {
   bool may_overlap() const { return overlaps > 0 || is_dynamic || is_under_dynamic; }
   bool is_aliased = false;  // it takes turns, as alias_turns.cpp says
   bool has_turn = false;    // while it is in the line
-  Time aliases_used_by = kLongAgo;
+  Beginnings uses_of_aliases;
   // Whether a write concerns nothing but its ledger.
   bool is_simple() const { return !may_overlap() && digests.empty(); }
 
