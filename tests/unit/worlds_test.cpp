@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/cluster/membership.hpp"
+#include "protocol/cluster/rounds.hpp"
 
 namespace tidelock::protocol {
 namespace {
@@ -35,6 +36,10 @@ class WorldsTest : public testing::Test {
       added.push_back(directory.world(world).token);
     }
     void world_refused(std::uint64_t token) override { refused.push_back(token); }
+    void round_due() override {
+      is_round_due = true;
+      ++rounds;
+    }
 
     WorldsTest& test;
     MachineId id;
@@ -44,6 +49,8 @@ class WorldsTest : public testing::Test {
     std::vector<std::uint64_t> added;
     std::vector<std::uint64_t> refused;
     std::optional<Verdict> verdict;
+    bool is_round_due = false;
+    int rounds = 0;
   };
   using Tokens = std::vector<std::uint64_t>;
 
@@ -79,7 +86,10 @@ class WorldsTest : public testing::Test {
 
   void run(Time duration) {
     for (const Time end = now_ + duration; now_ < end; now_ += 20ms) {
-      for (Machine& machine : machines_) machine.membership.tick(now_);
+      for (Machine& machine : machines_) {
+        machine.membership.tick(now_);
+        if (std::exchange(machine.is_round_due, false)) machine.membership.join_round(now_);
+      }
       deliver();
     }
   }
@@ -128,6 +138,33 @@ TEST_F(WorldsTest, ARetiredMachineDoesNotStayForOneThatHasAVerdict) {
   isolated_.reset();
   run(500ms);
   EXPECT_TRUE(machines_[1].verdict);
+}
+
+// The others hear only the last of these versions, and so want no rounds themselves.
+TEST_F(WorldsTest, AMachineGetsAllTheRoundsThatItAloneWants) {
+  for (std::uint32_t version = 1; version <= 16; ++version)
+    at(0).announce_rank_news({.topic = 7, .version = version}, now_);
+  run(30s);
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.rounds, cluster::kRoundsToForget);
+}
+
+// News that comes in the midst of one of the last rounds is dropped by some machines only.
+TEST_F(WorldsTest, AMachineRetiresWheneverTheRoundsHaveStopped) {
+  for (int trial = 0; trial < 3 * 100; ++trial) {
+    now_ = {};
+    machines_.clear();
+    for (MachineId id = 0; id < 3; ++id) machines_.emplace_back(*this, id);
+    run(trial / 3 % 10 * 100ms);
+    for (std::uint64_t topic = 10; topic < 26; ++topic)
+      at(0).announce_rank_news({.topic = topic, .version = 1}, now_);
+    run(trial / 3 * 40ms + 1s);
+    at(0).announce_rank_news({.topic = 7, .version = wire::RankNews::kLastVersion}, now_);
+    run(12s);
+    const MachineId drained = trial % 3;
+    at(drained).set_retiring(true);
+    run(15s);
+    ASSERT_EQ(at(drained).state(drained), MachineState::kRetired) << "in trial " << trial;
+  }
 }
 
 TEST_F(WorldsTest, ALinkBringsAWorldThatTheGossipHasNot) {

@@ -64,8 +64,8 @@ class Gossip {
   std::size_t news_kept() const { return news_.kept(); }
   // As in Rounds.
   bool take_turn_in_round(Time now) {
-    return !is_expelled() &&
-           rounds_.take_turn(news_.logged(), now, to_be_established() > established_);
+    const bool wants_one = to_be_established() > established_ || retirement_.has_other_news;
+    return !is_expelled() && rounds_.take_turn(news_.logged(), now, wants_one);
   }
   void join_round(Time now);
 
@@ -162,6 +162,7 @@ class Gossip {
 
   struct Retirement {
     bool was_wished = false;
+    bool has_other_news = false;  // the rounds may have stopped when only some had dropped an item
     std::uint64_t shared_news = 0;  // the digest in the latest heartbeat that came
     std::set<MachineId> aware;
     Time announce_at = Time::min();

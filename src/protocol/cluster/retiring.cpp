@@ -7,10 +7,12 @@ namespace tidelock::protocol::cluster {
 // Its vote may be needed to expel a silent machine, and the news of its ranks must outlive it.
 void Gossip::wish_to_retire(bool wanted) {
   wishes().retirements.clear();
+  retirement_.has_other_news = false;
   if (!wanted || roster_.reachable() != views_.members() || views_.electorate().count() < 2) return;
   Heartbeat own;
   news_.describe(own, self_);
-  if (own.news_digest != retirement_.shared_news && !retirement_.was_wished) return;
+  retirement_.has_other_news = own.news_digest != retirement_.shared_news;
+  if (retirement_.has_other_news && !retirement_.was_wished) return;
   wishes().retirements.push_back(self_);
   retirement_.was_wished = true;
 }

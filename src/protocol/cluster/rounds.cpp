@@ -22,10 +22,12 @@ void Rounds::join(const MachineSet& failed) {
 }
 
 void Rounds::receive(const Round& theirs, const MachineSet& failed) {
-  if (theirs.number < number_ || theirs.joined.size() != failed.size()) return;
+  // Between rounds the set is empty, and then it travels without its size.
+  if (theirs.number < number_ || (theirs.joined.any() && theirs.joined.size() != failed.size()))
+    return;
   if (std::exchange(number_, theirs.number) != theirs.number) joined_.clear();
   joined_.resize(failed.size());
-  joined_ |= theirs.joined;
+  if (theirs.joined.any()) joined_ |= theirs.joined;
   end_if_all_joined(failed);
 }
 
