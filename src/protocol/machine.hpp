@@ -15,6 +15,7 @@
 #include "protocol/health/monitor.hpp"
 #include "protocol/link/alibi.hpp"
 #include "protocol/link/path_load.hpp"
+#include "protocol/link/sounder.hpp"
 #include "protocol/revocations.hpp"
 #include "protocol/standing.hpp"
 #include "protocol/timing.hpp"
@@ -101,6 +102,11 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void rank_stopped(Rank rank);
   void rank_continued(Rank rank);
   void note_leftovers(Rank rank) { world_of(rank).progress.leftovers = true; }
+  // Before a rank's end. Its last output could be lost with this machine, and nobody would know.
+  // So the machine neither reports its own end nor retires until that output is accounted for.
+  void hold_end();
+  void release_end();
+  void note_lost_output();
   void rank_ended(Rank rank, int wait_status);
   bool rank_finalized(Rank rank) const { return has_reached(rank, &LocalRank::finalized); }
   bool rank_has_left(Rank rank);
@@ -128,6 +134,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   std::vector<MachineId> witnesses();
   // That many have passed in a row. Returns whether the run should go on.
   bool trial_passed(std::uint64_t trials);
+  // It has answered that many of another machine's in a row. Returns whether to dial it in return.
+  bool trial_answered(std::uint64_t trials);
   // A witness has dialled this machine in return.
   void called_back() { called_back_at_ = running(); }
 
@@ -146,6 +154,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
     bool reclaimed = false;             // its epochs here have been ended, in its present silence
     bool given_up = false;              // local ranks have been told that it is unreachable
     Time vouched_at = kLongAgo;
+    Sounder sounder;
     std::uint64_t pauses_told = 0;             // on a stream
     std::optional<wire::MachineChanged> told;  // to local ranks, last
   };
@@ -325,6 +334,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void follow_vouch(MachineId from, const wire::Vouch& vouch, Standing::Way way);
   void from_engine(MachineId from, const wire::Record& record) override;
   void watch_links(MachineId machine);
+  void watch_path(MachineId machine);
+  void follow_sounding(MachineId from, Sounding sounding);
   bool waits_out(const Peer& peer);
   void give_up_when_allowed(MachineId machine);
   void reclaim_machine(MachineId machine, Cause cause);

@@ -43,6 +43,7 @@ struct RankEnd {
 // default.
 struct LocalProgress {
   static constexpr std::int32_t kSaveUnwritten = -1;  // in place of an exit code
+  static constexpr std::int32_t kOutputLost = -3;     // likewise
 
   bool initialized = false;     // some rank has called MPI_Init
   bool tolerant = false;        // some rank has set an error handler
@@ -57,6 +58,7 @@ struct LocalProgress {
   bool leftovers = false;          // the ranks have ended, and left processes running
   bool writes_last_saves = false;  // to the checkpoint folder, since the job is about to end
   AttemptProgress attempt;
+  bool holds_output = false;  // see Machine::hold_end(); this one comes and goes
 };
 
 struct Verdict {
@@ -170,6 +172,7 @@ class Membership {
   // Whether this machine's path is full, and whether either that or the other's is: see PathLoad.
   void set_path_full(bool is_full, Time now);
   bool is_behind_full_path(MachineId machine) const;
+  bool is_any_path_full() const;
 
   MachineState state(MachineId machine) const;
   MachineHealth health(MachineId machine) const;
