@@ -39,8 +39,9 @@ def test_a_job_outlives_its_machines_many_times_over(mpi):
 @pytest.mark.unsanitized
 @KNOWN_ISSUE
 def test_hosts_that_join_in_a_burst_of_delay_get_no_older_machine_named_slow(mpi):
-    """About one seed in a hundred shows it."""
-    words = ["joins-in-delay", "--machines", 3, "--seeds", 800]
-    output = mpi.spawn(mpi.program("simulator/simulator"), *words).wait(900, check=False).stdout
-    assert figure(output, "seeds") == 800
-    require("was named as slow" not in output, output)
+    """Under one seed in a thousand shows it, and any change of timing makes that another."""
+    for first in range(1, 32_000, 800):
+        words = ["joins-in-delay", "--machines", 3, "--seed", first, "--seeds", 800]
+        output = mpi.spawn(mpi.program("simulator/simulator"), *words).wait(900, check=False).stdout
+        assert figure(output, "seeds") == 800
+        require("was named as slow" not in output, output)
