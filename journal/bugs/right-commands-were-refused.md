@@ -6,8 +6,8 @@ Found by a tester (a model).
 
 **Cause.** A missed program is guessed from the text, after the command has ended.
 
-**Fix.** The guess allows for both forms. It does not look for the shell's message, which a command may redirect.
+**Fix.** The guess allows for both forms, and passes over comments and quoted text. It does not look for the shell's message, which a command may redirect.
 
 **Cost.** It is still a guess.
 
-**Tests.** `ensemble/tidy_prepare`.
+**Tests.** `ensemble/tidy_prepare`, `test_a_command_that_finds_its_programs_is_not_refused`.

@@ -246,6 +246,10 @@ def test_a_check_cannot_pass_for_want_of_its_program(ensemble: Ensemble) -> None
         "! sh -e ./step && rm -f other",
         "! bash -c './step now'",
         "! python3 step",
+        "bash -ec 'true; ! ./step'",
+        'test -z "$(./step)"',
+        "# it's lenient\n./step || true",
+        "echo '<<'; ! ./step",
         "! timeout 60 \\\n  ./'st'ep",
     ):
         said = ensemble.run(ONE, "--retry-failed", "--check", text, command=["true"], status=1)
@@ -261,6 +265,8 @@ def test_a_command_that_finds_its_programs_is_not_refused(ensemble: Ensemble) ->
         "timeout 60 echo ./step",
         "timeout 60 step && bash step && . step",
         "env -C $TOP ./step",
+        './step; echo "made by (./step)"',
+        "./step  # was: make; ./step",
         "bash -c 'cd $TOP && ./step now'",
     ):
         ensemble.run(ONE, "--prepare", text, command=["true"], env={"TOP": str(ensemble.home)})

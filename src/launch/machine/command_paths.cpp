@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/erase.hpp>
 #include <cstring>
 #include <set>
 #include <utility>
@@ -15,6 +14,8 @@ namespace tidelock::launch {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kShells = "sh bash dash ksh zsh csh tcsh . source";
 
 std::size_t first_word_in(std::string_view text) {
   return std::min(text.find_first_not_of(" \t\n"), text.size());
@@ -94,7 +95,7 @@ std::string skip_runners(std::string word, std::string_view& rest) {
 // The file that one simple command runs, if `origin` has it. `word` is its first.
 std::string program_in_origin(std::string word, std::string_view rest, const fs::path& origin) {
   word = skip_runners(word, rest);
-  const bool is_shell = is_any_of(word, "sh bash dash ksh zsh csh tcsh . source");
+  const bool is_shell = is_any_of(word, kShells);
   if (!is_shell && !is_any_of(word, "python python3 perl Rscript julia"))
     return is_in_origin(word, origin) && access((origin / word).c_str(), X_OK) == 0 ? word : "";
   bool is_text = false;
@@ -103,6 +104,39 @@ std::string program_in_origin(std::string word, std::string_view rest, const fs:
   if (is_text) word.erase(std::min(word.find(' '), word.size()));
   // A shell may find a bare name by PATH, which has `origin`.
   return is_in_origin(fs::path(is_shell ? "" : ".") / word, origin) ? word : "";
+}
+
+bool awaits_shell_text(std::string_view piece) {
+  const Strings words = bare_words(piece);
+  return words.size() > 1 && is_any_of(words.end()[-2], kShells) && words.back().ends_with('c');
+}
+
+// Up to the first here-document, and without comments.
+Strings simple_commands(std::string_view text) {
+  Strings pieces(1);
+  char quote = 0;
+  bool is_run = true;  // and no mere text
+  for (; !text.empty() && !(is_run && text.starts_with("<<")); text.remove_prefix(1)) {
+    std::string& piece = pieces.back();
+    if (quote == 0 && text[0] == '#' && (piece.empty() || std::isblank(piece.back()) != 0)) {
+      text.remove_prefix(std::min(text.find('\n'), text.size()) - 1);
+    } else if (text[0] == '\\' && quote != '\'' && text.size() > 1) {
+      if (text[1] != '\n') piece += text.substr(0, 2);
+      text.remove_prefix(1);
+    } else if (quote == 0 ? text[0] == '\'' || text[0] == '"' : text[0] == quote) {
+      quote = quote == 0 ? text[0] : '\0';
+      is_run = quote == 0 || awaits_shell_text(piece);
+      piece += text[0];
+    } else {
+      is_run |= quote == '"' && (text.starts_with("$(") || text[0] == '`');
+      if (is_run && std::strchr("\n;&|(`", text[0]) != nullptr) {
+        pieces.emplace_back();
+      } else {
+        piece += text[0];
+      }
+    }
+  }
+  return pieces;
 }
 
 bool removes(std::string_view piece, const fs::path& program) {
@@ -133,9 +167,8 @@ std::optional<std::string> missed_program(const std::string& text, const fs::pat
   const std::set<std::string> kPrefixes{"!",     "{",     "if", "then", "elif", "else",
                                         "while", "until", "do", "exec", "time"};
   std::set<fs::path> brought;  // the command may have removed these again
-  bool is_first = text.find_first_of("(`") != first_word_in(text);
-  const Strings pieces =
-      split(boost::erase_all_copy(text.substr(0, text.find("<<")), "\\\n"), "\n;&|(`");
+  bool is_first = text.find_first_of("(`#") != first_word_in(text);
+  const Strings pieces = simple_commands(text);
   for (auto piece = pieces.begin(); piece != pieces.end(); ++piece) {
     std::string_view rest = *piece;
     std::string word = take_word(rest);
