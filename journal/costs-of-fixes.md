@@ -42,3 +42,20 @@ This has the confirmed stores of [overwritten_store](bugs/overwritten_store.md).
 Runs of one row often differ by a quarter, so these would hide a loss of a tenth. Only the last row is clearly worse: each attempt [waits for a late `SIGTERM`](bugs/scancel-marks-members.md). `exchange` may have lost an eighth, since a message that is already in the inbox is copied once more.
 
 Nobody timed fence epochs in which several machines write the same bytes, or programs with both dynamic and other windows. Both now ask the origin more often.
+
+## At `3ead7dbc`, five runs each
+
+A store through a gate now [announces the old bytes too](bugs/overwritten_store.md), and every write checks for [aliases](turns-of-aliases.md).
+
+| Workload, ranks/machines | Before | After | Ratio |
+|---|--:|--:|--:|
+| The ensemble, 16/4 | 295 (292 to 309) | 308 (282 to 312) | 1.05 |
+| `halo`, 16/4 | 584 (580 to 600) | 583 (527 to 646) | 1.00 |
+| `queue-atomic`, 16/4 | 133 (130 to 157) | 152 (133 to 160) | 1.14 |
+| `queue-get-put`, 16/4 | 75 (70 to 79) | 76 (69 to 79) | 1.02 |
+| `halo`, 16/1 | 3,097 (2,937 to 3,385) | 2,606 (2,417 to 2,769) | 0.84 |
+| `lock-put`, 16/1 | 9,450 (8,371 to 9,573) | 8,073 (7,801 to 8,127) | 0.85 |
+| `small-puts`, 16/1 | 24,183 (21,719 to 24,380) | 23,114 (22,557 to 23,273) | 0.96 |
+| `bulk-puts`, 16/1 | 20.1 (17.0 to 21.2) | 14.9 (13.3 to 16.2) | 0.74 |
+
+Across machines nothing shows. Within one, three rows are slower beyond their ranges, and long puts by a quarter. The load before each store is the likely cause, but I did not time that commit alone.
