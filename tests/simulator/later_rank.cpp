@@ -113,7 +113,8 @@ void LaterRank::act() {
 }
 
 // One that computes on is left to its engine, unless that is cut off and can end no world.
-// Nor need an engine end a world whose lost ranks had finished behind a cut.
+// Nor need an engine end a world whose lost ranks had finished behind a cut, unless it is an
+// attempt.
 void LaterRank::meet_loss() {
   const Time now = simulation_.scheduler.now();
   if (!lost_since_) lost_since_ = now;
@@ -121,7 +122,7 @@ void LaterRank::meet_loss() {
     if (now - *lost_since_ < 4s) return;
     require(!simulation_.later.is_calm(started_at_) || simulation_.outcome.may_be_ending(),
             "rank {} runs on after a loss, with no handler", rank);
-    bool had_finished = true;
+    bool had_finished = !simulation_.plan.ensemble;
     for (Rank other = own_.first; other < own_.end; ++other)
       had_finished &= !is_lost(other) || simulation_.later.has_finished(node_, other);
     if (!cut_off_ && !had_finished) return;
