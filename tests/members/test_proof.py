@@ -324,3 +324,25 @@ def test_a_member_that_is_restored_during_its_check_is_not_done(ensemble: Ensemb
     ensemble.hold.unlink()
     ensemble.end(run, 0)
     assert read(ensemble, "0/done/packed") == "whole\n"
+
+
+def test_a_run_ends_when_a_backup_takes_its_folders_place(ensemble: Ensemble) -> None:
+    options = "--members 3 -n 1 --machines 2 --slots 1"
+    model = shell(f"HOLD=$HOLD.$TIDELOCK_MEMBER exec {ensemble.model}")
+    holds = [ensemble.home / f"hold.{member}" for member in range(3)]
+    for hold in holds:
+        hold.touch()
+    run = ensemble.start(options, command=model)
+    ensemble.await_running("0/1", "1/1")
+    with contextlib.suppress(shutil.Error):  # a draft may go meanwhile
+        shutil.copytree(ensemble.state, ensemble.home / "backup")
+    holds[1].unlink()
+    eventually(lambda: "1" in ensemble.done())
+    ensemble.state.rename(ensemble.home / "replaced")
+    (ensemble.home / "backup").rename(ensemble.state)
+    for hold in holds[::2]:
+        hold.unlink()
+    ensemble.end(run, 75)
+    assert not ensemble.done()
+    ensemble.run(options, command=model)
+    assert all(read(ensemble, f"{member}/done/stdout").endswith("finished\n") for member in "012")

@@ -1,6 +1,7 @@
 #include "launch/ensemble/file_tree.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <filesystem>
@@ -69,6 +70,10 @@ void RealFileTree::make_link(const std::string& name, const std::string& target)
 }
 
 void RealFileTree::rename(const std::string& from, const std::string& to) {
+  // The device's number may change if the folder is mounted again.
+  if (struct stat was{}, is{}; present_ && fstat(present_.get(), &was) == 0 &&
+                               stat(root_.c_str(), &is) == 0 && was.st_ino != is.st_ino)
+    insist("", FileError::kTakenOver);
   std::error_code error;
   fs::rename(path_of(from), path_of(to), error);
   insist(to, error.value());

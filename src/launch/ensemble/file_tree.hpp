@@ -1,6 +1,8 @@
 // The files under an ensemble's folder, by relative name. Tests put a model in their place.
 #pragma once
 
+#include <fcntl.h>
+
 #include <atomic>
 #include <optional>
 
@@ -55,6 +57,8 @@ class RealFileTree final : public FileTree {
   void sync_all(const std::string& folder) override;
   std::string path_of(const std::string& name) const override;
 
+  // From now on rename() throws kTakenOver if another folder, such as a backup, has this path.
+  void keep_to_present_folder() { present_ = open(".", O_RDONLY); }
   std::uint64_t syncs_done() const { return syncs_done_; }
 
  private:
@@ -64,6 +68,7 @@ class RealFileTree final : public FileTree {
   void excuse(const std::string& name, const protocol::disk::FileError& error) const;
 
   const std::string root_;
+  Fd present_;
   std::atomic<std::uint64_t> syncs_done_ = 0;
 };
 

@@ -133,7 +133,7 @@ void StateFolder::explain(const std::string& name, int error) {
   const auto is_later = [&](const std::string& each) { return run_of_drafts(each) > run_; };
   const auto is_own = [&](const std::string& each) { return drafts_.ends_with("/" + each); };
   const Strings names = files_.list(kRunFiles);
-  if (std::ranges::any_of(names, is_later) ||
+  if (error == FileError::kTakenOver || std::ranges::any_of(names, is_later) ||
       (std::ranges::any_of(names, run_of_drafts) &&
        std::ranges::none_of(files_.list(writer_folder(run_)), is_own)))
     throw FileError(files_.path_of(""), FileError::kTakenOver);
