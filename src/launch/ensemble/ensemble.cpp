@@ -70,6 +70,7 @@ void Ensemble::begin_run(std::uint32_t number) {
 }
 
 void Ensemble::begin() {
+  files_->keep_to_present_folder();
   folder_ = new StateFolder(*files_, claim_.hold(), self_);
   scheduler_.emplace(folder_->read_start(), plan_.ensemble.leave_slow,
                      static_cast<ensemble::Scheduler::Host&>(*this));
