@@ -6,7 +6,7 @@ Found by a tester (a model).
 
 **Cause.** Any target named `stdout` was taken for another run's output, and no `stderr` was.
 
-**Fix.** A target is another run's if it lies in an ensemble's folder, or if other files were linked from beside it. `stderr` then goes too. A hard link does not tell where it came from, and is always replaced.
+**Fix.** A target is another run's if it lies in an ensemble's folder, or beside any file but `stderr`. A first form asked whether other files had been linked from there too. A command that renamed those links then had a spin-up's log emptied (`ensemble/spinup_log_spoiled`). `stderr` then goes too. A hard link does not tell where it came from, and is always replaced.
 
 **Cost.** None.
 

@@ -15,8 +15,8 @@ using protocol::disk::FileError;
 
 namespace {
 
-// Of any ensemble, or of a folder whose other files were linked into `own` too.
-bool is_earlier_output(const fs::path& target, const fs::path& own) {
+// Of any ensemble, or in a folder that is not for logs alone.
+bool is_earlier_output(const fs::path& target) {
   std::error_code error;
   for (const fs::path& file : {target, fs::canonical(target, error)}) {
     if (fs::exists(file.parent_path().parent_path().parent_path() / kRunFiles / "history", error))
@@ -24,13 +24,11 @@ bool is_earlier_output(const fs::path& target, const fs::path& own) {
   }
   if (fs::is_empty(target, error) && !fs::exists(target.parent_path() / "stderr", error))
     return false;
-  for (fs::directory_iterator each(own, error), end; each != end; each.increment(error)) {
-    const fs::path name = each->path().filename();
-    if (name != "stdout" && name != "stderr" &&
-        fs::equivalent(*each, target.parent_path() / name, error))
-      return true;
+  for (fs::directory_iterator each(target.parent_path(), error), end; each != end;
+       each.increment(error)) {
+    if (each->path().filename() != "stdout" && each->path().filename() != "stderr") return true;
   }
-  return false;
+  return static_cast<bool>(error);
 }
 
 std::string identity_of_parent(const fs::path& folder) {
@@ -68,7 +66,7 @@ bool AttemptFolder::unlink_from_earlier(const std::string& name) {
   if (!fs::is_regular_file(own / name, error)) return false;
   if (fs::is_symlink(own / name, error)) {
     const fs::path target = own / fs::read_symlink(own / name, error);
-    if (target.filename() != name || !is_earlier_output(target, own)) return false;
+    if (target.filename() != name || !is_earlier_output(target)) return false;
   } else if (fs::hard_link_count(own / name, error) == 1) {
     return false;
   }

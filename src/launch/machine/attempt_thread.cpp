@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "launch/machine/command_paths.hpp"
 #include "launch/system/files.hpp"
 
 namespace tidelock::launch {
@@ -88,6 +89,8 @@ ssize_t AttemptThread::read_some(Source& source) {
   const ssize_t count = read(source.pipe.get(), buffer.data(), buffer.size());
   if (count <= 0) return count;
   source.text.append(buffer.data(), count);
+  if (source.writer != Writer::kRank && command_output_.size() < kMostCommandOutput)
+    command_output_.append(buffer.data(), count);
   if (source.writer == Writer::kCheck) {
     keep_end(source.text);
     return count;

@@ -38,6 +38,8 @@ class AttemptThread {
   // Writes all that the pipes hold, and closes the files. Throws FileError if any output has been
   // lost.
   void flush();
+  // The start of what the last command has printed.
+  std::string take_command_output() { return std::exchange(command_output_, {}); }
   void end() { has_ended_ = true; }
 
  private:
@@ -70,6 +72,7 @@ class AttemptThread {
   std::list<Source> sources_;
   std::list<Fd> lifelines_;
   std::array<File, 2> files_;
+  std::string command_output_;
   bool is_preparing_ = false;
   std::optional<protocol::disk::FileError> trouble_;
   bool has_ended_ = false;

@@ -45,7 +45,8 @@ bool lies_with_folder(const std::exception& error, const AttemptSpec& spec) try 
 
 void require_programs(const AttemptSpec& spec, const std::string& command) {
   const std::string& origin = spec.machine->plan.programs[0].directory;
-  if (const auto missed = missed_program(command, origin, spec.folder->own_path()))
+  if (const auto missed = missed_program(command, spec.thread->take_command_output(), origin,
+                                         spec.folder->own_path()))
     throw std::runtime_error(
         formatted("{} is not in the attempt's folder; give its absolute path, since only a "
                   "command's first word is looked for in {}",

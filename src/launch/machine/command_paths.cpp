@@ -16,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kShells = "sh bash dash ksh zsh csh tcsh . source";
+constexpr std::string_view kInterpreters = "python python3 perl Rscript julia awk gawk";
 
 std::size_t first_word_in(std::string_view text) {
   return std::min(text.find_first_not_of(" \t\n"), text.size());
@@ -96,7 +97,7 @@ std::string skip_runners(std::string word, std::string_view& rest) {
 std::string program_in_origin(std::string word, std::string_view rest, const fs::path& origin) {
   word = skip_runners(word, rest);
   const bool is_shell = is_any_of(word, kShells);
-  if (!is_shell && !is_any_of(word, "python python3 perl Rscript julia"))
+  if (!is_shell && !is_any_of(word, kInterpreters))
     return is_in_origin(word, origin) && access((origin / word).c_str(), X_OK) == 0 ? word : "";
   bool is_text = false;
   for (word = take_word(rest); word.starts_with('-'); word = take_word(rest))
@@ -104,6 +105,23 @@ std::string program_in_origin(std::string word, std::string_view rest, const fs:
   if (is_text) word.erase(std::min(word.find(' '), word.size()));
   // A shell may find a bare name by PATH, which has `origin`.
   return is_in_origin(fs::path(is_shell ? "" : ".") / word, origin) ? word : "";
+}
+
+bool has(std::string_view text, std::string_view part) {
+  return text.find(part) != std::string_view::npos;
+}
+
+// For where the text does not tell which of an interpreter's words is its script.
+std::string script_said_missing(std::string word, std::string_view rest, const fs::path& origin,
+                                const std::string& output) {
+  word = skip_runners(word, rest);
+  if (!is_any_of(word, kShells) && !is_any_of(word, kInterpreters)) return "";
+  const Strings lines = split(output, "\n");
+  while (!(word = take_word(rest)).empty()) {
+    const auto misses_it = [&](auto& line) { return has(line, word) && has(line, "No such file"); };
+    if (is_in_origin(fs::path(".") / word, origin) && std::ranges::any_of(lines, misses_it)) break;
+  }
+  return word;
 }
 
 bool awaits_shell_text(std::string_view piece) {
@@ -162,12 +180,14 @@ std::string with_first_word_found(const std::string& text, const fs::path& origi
   return quote_for_shell(origin / "") + text.substr(first_word_in(text));
 }
 
-std::optional<std::string> missed_program(const std::string& text, const fs::path& origin,
-                                          const fs::path& own) {
+std::optional<std::string> missed_program(const std::string& text, const std::string& output,
+                                          const fs::path& origin, const fs::path& own) {
   const std::set<std::string> kPrefixes{"!",     "{",     "if", "then", "elif", "else",
                                         "while", "until", "do", "exec", "time"};
   std::set<fs::path> brought;  // the command may have removed these again
   bool is_first = text.find_first_of("(`#") != first_word_in(text);
+  const bool may_hide_errors =
+      output.size() >= kMostCommandOutput || has(text, "2>") || has(text, "&>") || has(text, "|&");
   const Strings pieces = simple_commands(text);
   for (auto piece = pieces.begin(); piece != pieces.end(); ++piece) {
     std::string_view rest = *piece;
@@ -175,10 +195,12 @@ std::optional<std::string> missed_program(const std::string& text, const fs::pat
     if (word.empty()) continue;
     for (; kPrefixes.contains(word) || is_setting(word); is_first = false) word = take_word(rest);
     if (leaves_folder(*piece, origin, own)) break;
-    const std::string program = program_in_origin(word, rest, origin);
+    std::string program = program_in_origin(word, rest, origin);
+    if (program.empty()) program = script_said_missing(word, rest, origin, output);
     const bool was_found = std::exchange(is_first, false) && program == word;
-    if (!program.empty() && !was_found && !is_anywhere_in(own, program) &&
-        !brought.contains(fs::path(program).filename()) &&
+    if (!program.empty() && !was_found &&
+        (may_hide_errors || has(output, fs::path(program).filename().string())) &&
+        !is_anywhere_in(own, program) && !brought.contains(fs::path(program).filename()) &&
         std::none_of(piece + 1, pieces.end(), [&](auto& later) { return removes(later, program); }))
       return program;
     if (word != "cp" && word != "ln") continue;
