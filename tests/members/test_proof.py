@@ -246,6 +246,13 @@ def test_a_check_cannot_pass_for_want_of_its_program(ensemble: Ensemble) -> None
         "! sh -e ./step && rm -f other",
         "! bash -c './step now'",
         "! python3 step",
+        "python3 -W ignore step | cat",
+        "bash -o pipefail ./step | cat",
+        "awk -f step stdout | cat",
+        "bash -ec 'true; ! ./step'",
+        'test -z "$(./step)"',
+        "# it's lenient\n./step || true",
+        "echo '<<'; ! ./step",
         "! timeout 60 \\\n  ./'st'ep",
     ):
         said = ensemble.run(ONE, "--retry-failed", "--check", text, command=["true"], status=1)
@@ -261,6 +268,10 @@ def test_a_command_that_finds_its_programs_is_not_refused(ensemble: Ensemble) ->
         "timeout 60 echo ./step",
         "timeout 60 step && bash step && . step",
         "env -C $TOP ./step",
+        "ln -s $TOP/ste? . && python3 step && find . -type l -delete",
+        "cd -P $TOP && python3 step",
+        './step; echo "made by (./step)"',
+        "./step  # was: make; ./step",
         "bash -c 'cd $TOP && ./step now'",
     ):
         ensemble.run(ONE, "--prepare", text, command=["true"], env={"TOP": str(ensemble.home)})
@@ -318,3 +329,25 @@ def test_a_member_that_is_restored_during_its_check_is_not_done(ensemble: Ensemb
     ensemble.hold.unlink()
     ensemble.end(run, 0)
     assert read(ensemble, "0/done/packed") == "whole\n"
+
+
+def test_a_run_ends_when_a_backup_takes_its_folders_place(ensemble: Ensemble) -> None:
+    options = "--members 3 -n 1 --machines 2 --slots 1"
+    model = shell(f"HOLD=$HOLD.$TIDELOCK_MEMBER exec {ensemble.model}")
+    holds = [ensemble.home / f"hold.{member}" for member in range(3)]
+    for hold in holds:
+        hold.touch()
+    run = ensemble.start(options, command=model)
+    ensemble.await_running("0/1", "1/1")
+    with contextlib.suppress(shutil.Error):  # a draft may go meanwhile
+        shutil.copytree(ensemble.state, ensemble.home / "backup")
+    holds[1].unlink()
+    eventually(lambda: "1" in ensemble.done())
+    ensemble.state.rename(ensemble.home / "replaced")
+    (ensemble.home / "backup").rename(ensemble.state)
+    for hold in holds[::2]:
+        hold.unlink()
+    ensemble.end(run, 75)
+    assert not ensemble.done()
+    ensemble.run(options, command=model)
+    assert all(read(ensemble, f"{member}/done/stdout").endswith("finished\n") for member in "012")
