@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** Processes bear [a mark of the kernel's](../done-on-proof.md). A list that cannot be read fails the attempt, and so does a stray that crashes or is killed.
 
-**Cost.** `ulimit -x` shows a large number in a member, and cannot be raised.
+**Cost.** [One limit](raised_limits.md) shows a large number in a member, and cannot be raised.
 
 **Tests.** `ensemble/background_step`, and the tests of strays in `tests/members/test_proof.py`.

@@ -22,6 +22,13 @@ namespace {
 
 constexpr Time kTimeToDie = 1s;
 
+// A script cannot raise it, and many have `ulimit -x unlimited`. But desktops lower the other.
+const auto kMarkedLimit = []() noexcept {
+  rlimit limit{};
+  getrlimit(RLIMIT_RTTIME, &limit);
+  return limit.rlim_max == RLIM_INFINITY ? RLIMIT_RTTIME : RLIMIT_LOCKS;
+}();
+
 std::vector<pid_t> own_children() {
   std::vector<pid_t> children;
   for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
@@ -59,12 +66,12 @@ bool set_apart(ProcessMark mark, const Lifelines& lifelines) {
       return false;
   }
   const rlimit limit{mark, mark};
-  return setrlimit(RLIMIT_LOCKS, &limit) == 0;
+  return setrlimit(kMarkedLimit, &limit) == 0;
 }
 
 std::optional<ProcessMark> mark_of(pid_t pid) {
   rlimit limit{};
-  if (prlimit(pid, RLIMIT_LOCKS, nullptr, &limit) != 0) return std::nullopt;
+  if (prlimit(pid, kMarkedLimit, nullptr, &limit) != 0) return std::nullopt;
   return limit.rlim_max;
 }
 

@@ -1,8 +1,8 @@
 // Tells which of the engine's children belong to an attempt. The engine adopts all that ranks and
 // commands leave running.
 //
-// Each rank and command gets a mark: its own value of RLIMIT_LOCKS, a limit that Linux keeps and
-// does not enforce. Descendants bear it whatever they do to their environment, descriptors, group
+// Each rank and command gets a mark: its own value of a resource limit, too large ever to
+// take effect. Descendants bear it whatever they do to their environment, descriptors, group
 // or session, also during an exec and until they are reaped.
 #pragma once
 
