@@ -6,8 +6,8 @@
 
 **Cause.** The job's note there listed only the hosts that `mpiexec` had started.
 
-**Fix.** `mpiexec` writes it again for each host that it learns of.
+**Fix.** `mpiexec` writes it again for each host that it learns of. So does `tidelock add`, once `mpiexec` has gone.
 
-**Cost, and what is left.** A host that joins after `mpiexec` has gone is in no note there. `--host` reaches it.
+**Cost, and what is left.** A host that comes by `--join` after `mpiexec` has gone is in no note there. `--host` reaches it.
 
-**Tests.** `signals/joined_stop`.
+**Tests.** `signals/joined_stop` and `launch/added_alone`.

@@ -8,6 +8,7 @@
 #include "launch/plan/new_host.hpp"
 #include "launch/plan/slurm.hpp"
 #include "launch/system/process.hpp"
+#include "launch/watch/registry.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -26,13 +27,24 @@ Host prepare_start(Plan& plan, const std::string& text) {
   return host;
 }
 
+// One that a lost mpiexec has left. The hosts in it may all leave the job.
+void renew_note(const Plan& plan) try {
+  for (const JobNote& note : list_job_notes()) {
+    if (note.id == plan.job_id() && !note.runs_here) Registration(plan, false, true).abandon();
+  }
+} catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): this host keeps no notes
+}
+
 }  // namespace
 
 Host add_without_launcher(Plan plan, const std::string& text) {
   Host host = prepare_start(plan, text);
   std::string trouble;
   const auto on_message = [&](Agents::Entry& agent, const std::string& type, const Json& message) {
-    if (type == "ready") Agents::send(agent, "start", {{"addresses", Json::array()}});
+    if (type == "ready") {
+      host.address = message.at("address");
+      Agents::send(agent, "start", {{"addresses", Json::array()}});
+    }
     if (type == "failed") trouble = message.at("reason");
     if (type == "done") trouble = why_it_did_not_join(message.at("outcome"));
     if (type == "joined") host.added_as = message.at("machine");
@@ -51,6 +63,8 @@ Host add_without_launcher(Plan plan, const std::string& text) {
     if (poller.wait(100ms)) poller.dispatch();
     clock.advance();
   }
+  plan.hosts.back() = host;
+  renew_note(plan);
   return host;
 }
 
