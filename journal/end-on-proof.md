@@ -12,4 +12,6 @@
 
 A held machine is listed in the job's progress. Without that, a program that may outlive a machine would have succeeded after the loss of a held one.
 
+A later world's end is held too, if its ranks there finalized. The machine's loss is then a loss of those ranks, and is judged as one after `MPI_Finalize`. The first form missed that: a spare host's word that it held no output was from before it had ranks.
+
 **What went.** [The reserve](reserved-spool.md) no longer has to hold all that may still come, since a failed write now reaches the engines. So its forecast of a shortage, the ranks that were made to fail, and the rule for hosts without a reserve are deleted.

@@ -10,4 +10,4 @@
 
 **Cost, and what is left.** One round trip to `mpiexec` at each other host's end, and 10 s if a cut begins just then. Output that only a dead host's own `/tmp` holds counts as kept.
 
-**Tests.** `output/unheard_power_loss` and its form `tolerant`. `plain` and `control` held before too.
+**Tests.** `output/unheard_power_loss` and its form `tolerant`. `plain` and `control` held before too. `output/unheard_spare` has a spawned rank's output.

@@ -277,7 +277,9 @@ class Agent {
 
   // Once the launcher has this, it can judge by itself if this host falls silent.
   void send_output_state() {
-    uplink_.send("output_state", {{"state", told_output_}, {"hold", told_hold_}});
+    uplink_.send("output_state", {{"state", told_output_},
+                                  {"hold", told_hold_},
+                                  {"finalized", engine_ && engine_->last_finalized()}});
   }
 
   void repeat_state() {

@@ -65,6 +65,7 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
     has_children_ = message.at("any");
   } else if (type == "end_held") {
     hold_ = message.at("hold");
+    last_finalized_ = message.at("finalized");
   } else if (type == "more_ranks") {
     ranks_left_ += message.at("count").get<std::int64_t>();
   } else if (type == "terminated") {

@@ -40,6 +40,7 @@ class EngineProcess {
   // the number of the hold that is in force, or 0.
   std::uint64_t hold() const { return hold_; }
   void release_end(std::uint64_t hold);
+  bool last_finalized() const { return last_finalized_; }  // of the rank behind the latest hold
   // Stops or resumes the machine along with the rest of the job. It runs while its ranks save.
   void suspend(bool suspended);
 
@@ -86,6 +87,7 @@ class EngineProcess {
   bool stopped_before_ = false;  // its suspension
   bool ended_ = false;
   bool has_children_ = false;
+  bool last_finalized_ = false;
   bool passed_on_ = false;  // the SIGTERM of a warning or an eviction
   std::optional<Time> ranks_signalled_at_;
   std::optional<Time> warned_at_;

@@ -27,6 +27,7 @@ class Agents {
     bool spool_told = false;
     bool loss_told = false;
     OutputState output = OutputState::kOpen;
+    bool finalized = false;  // its last rank to end had
     bool ready = false;
     bool joining = false;  // it was added to the running job, and is no member yet
     bool stopped = false;

@@ -40,7 +40,10 @@ Strings JobResult::account_for_output(const std::vector<LastWord>& hosts, bool l
     const bool may_hold_output =
         leftovers.contains(host.machine) && host.output != OutputState::kWhole;
     if (lost.contains(host.machine)) {
-      if (may_hold_output && !is_ensemble_) lost_with_output.push_back(host.name);
+      // The verdict does not list a host whose new ranks ended long before the job.
+      const bool held_results =
+          !host.has_ended && host.finalized && host.output == OutputState::kHeld;
+      if ((may_hold_output || held_results) && !is_ensemble_) lost_with_output.push_back(host.name);
     } else if (!host.has_ended && host.hung_up) {  // too late for the engines to call it a crash
       if (host.output != OutputState::kWhole && !is_ensemble_)
         lost_with_output.push_back(host.name);
@@ -49,7 +52,10 @@ Strings JobResult::account_for_output(const std::vector<LastWord>& hosts, bool l
       // ended.
       unheard.push_back(host.name);
       if (host.output == OutputState::kHeld && !is_ensemble_) lost_with_output.push_back(host.name);
-      if (may_hold_output && leftovers_matter) with_leftovers.push_back(host.name);
+      // What it said last may be from before it got new ranks.
+      const bool is_stale = leftovers.contains(host.machine) &&
+                            account.value("had_new_ranks", false) && !is_ensemble_;
+      if ((may_hold_output || is_stale) && leftovers_matter) with_leftovers.push_back(host.name);
     }
   }
   if (!with_leftovers.empty())

@@ -17,6 +17,7 @@ class JobResult {
     bool has_ended = false;
     bool hung_up = false;  // as it does when it dies
     OutputState output = OutputState::kOpen;
+    bool finalized = false;  // its last rank to end had
   };
 
   // `machines` is how many of the job's machines this launcher started.

@@ -191,7 +191,8 @@ class Launcher {
                        .name = name(agent),
                        .has_ended = agent.ended || plan_.hosts[place].local,
                        .hung_up = agent.hung_up,
-                       .output = agent.output});
+                       .output = agent.output,
+                       .finalized = agent.finalized});
     }
     const Strings unheard = result_.account_for_output(hosts, plan_.limits.linger_s > 0);
     if (unheard.empty()) return;
@@ -258,6 +259,7 @@ class Launcher {
       Agents::send(agent, "input_whole");
     } else if (type == "output_state") {
       agent.output = message.at("state");
+      agent.finalized = message.at("finalized");
       if (message.at("hold") != 0)
         Agents::send(agent, "release_end", {{"hold", message.at("hold")}});
     }

@@ -224,6 +224,7 @@ Json EventRecorder::outcome(const protocol::Verdict& verdict) const {
           {"lost_machines", lost_machines},
           {"overtook_abort", verdict.overtook_abort},
           {"leftovers", verdict.leftovers},
+          {"had_new_ranks", directory_->worlds() > 1},
           {"added", added},
           {"retired", states_[self_] == MachineState::kRetired}};
 }

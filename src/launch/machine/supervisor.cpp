@@ -58,7 +58,7 @@ class MachineSupervisor final : public engine::Supervisor {
                if (attempts_) attempts_->rank_moved(rank, pid);
                agent_.send("process", {{"rank", rank}, {"pid", pid}});
                tell_of_children();
-               if (pid == 0) hold_end();
+               if (pid == 0) hold_end(rank);
              },
              [this](Rank rank, Halt halt, Time lasted) { events_.rank_halted(rank, halt, lasted); },
              [this](Rank rank, const std::string& why) { cannot_start(rank, why); },
@@ -253,10 +253,10 @@ class MachineSupervisor final : public engine::Supervisor {
   }
 
   // A launcher on this host cannot be cut from it, and an ensemble's output is in its folder.
-  void hold_end() {
+  void hold_end(Rank rank) {
     if (plan_.hosts[self_].local || attempts_) return;
     engine_->hold_end();
-    agent_.send("end_held", {{"hold", ++holds_}});
+    agent_.send("end_held", {{"hold", ++holds_}, {"finalized", engine_->rank_finalized(rank)}});
   }
 
   void tell_of_children() {

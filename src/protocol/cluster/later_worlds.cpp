@@ -372,8 +372,10 @@ void LaterWorlds::follow_own_ranks(WorldId id, World& world, Time now) {
   ExitJudge& judge = world.watch.judge;
   world.watch.follow(gossip_, now);
   if (gossip_.is_expelled()) world.watch.follow_expulsion();
+  // Only for ranks that finalized. A respawn must not wait for the last words of the dead.
+  const bool holds_output = first_.local().holds_output && judge.local().any_survivor;
   if (world.watch.all_finalized() && judge.local().all_ended && !judge.progress().ended[self_] &&
-      gossip_.wishes().starts.empty()) {
+      !holds_output && gossip_.wishes().starts.empty()) {
     judge.note_ended(roster_.final(), roster_.crashed());
     world.must_report = true;
   }

@@ -468,6 +468,8 @@ void Membership::call_off_world(std::uint64_t token, Time now) {
 }
 
 void Membership::announce_progress(const LocalProgress& progress, Time now) {
+  if (progress.world == kFirstWorld && !progress.holds_output && parts_->termination.holds_output())
+    parts_->later.machine_changed();
   progress.world == kFirstWorld ? parts_->termination.set_progress(progress)
                                 : parts_->later.set_progress(progress);
   parts_->settle(now);
