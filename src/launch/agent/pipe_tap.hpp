@@ -7,7 +7,6 @@
 #pragma once
 
 #include "engine/poller.hpp"
-#include "launch/system/files.hpp"
 
 namespace tidelock::launch {
 
@@ -27,13 +26,10 @@ class PipeTap {
   // The rank has read all, and the end is not confirmed.
   bool is_used_up() const { return is_used_up_ && to_rank_; }
 
-  // To be called now and then too, since the poller misses reads from a pipe that was not full.
-  void pass_on();
-
  private:
-  ssize_t show_from_socket();
-  ssize_t show_from_pipe();
-  void show_end();
+  void pass_on();
+  void look_again();
+  ssize_t show_piece();
   void take_what_was_read();
   void close();
 
@@ -41,15 +37,15 @@ class PipeTap {
   bool is_socket_;
   Fd to_rank_;
   Fd null_;
-  Pipe copy_ = make_pipe();  // empty between calls
+  Fd timer_;
   engine::Poller& poller_;
   std::function<void(int)> on_closed_;
   std::size_t shown_ = 0;  // copied to the rank, and still in the source
+  Time shown_at_{};
   bool has_had_input_ = false;
   bool has_failed_ = false;
   bool is_used_up_ = false;
   bool end_is_confirmed_ = false;
-  bool has_shown_end_ = false;  // to_rank_ is then a reading end
 };
 
 }  // namespace tidelock::launch

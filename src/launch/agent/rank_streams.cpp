@@ -99,7 +99,6 @@ void RankStreams::pass_on(Source& source, std::size_t length) {
 }
 
 void RankStreams::tick(Time now) {
-  if (tap_) tap_->pass_on();
   if (!parked_.empty() && sink_.has_room()) {
     for (Source* source : std::exchange(parked_, {})) watch(*source);
   }
