@@ -8,6 +8,8 @@
 
 **Fix.** It names `none`. `MPI_Init` takes a differing job for a new one only in a process that Slurm has started, so a script that merely sets `SLURM_JOB_ID` stays a rank.
 
+**What failed.** A tester (a model) hid the id from `mpiexec` in a batch job, and gave it to the ranks with `-x`. Each then ran alone. The name is now taken after `-x`, and a process that still has its job's descriptors is always a rank.
+
 **Cost, and what is left.** None known.
 
-**Tests.** `slurm/submitted_from_outside`.
+**Tests.** `slurm/submitted_from_outside` and `hidden_job_id`.

@@ -44,6 +44,7 @@ Variables variables_for(const Plan& plan, const Program& program, bool local) {
   if (plan.remote.by_srun && !local) variables.erase(slurm::kTerminalVariable);
   // mpiexec may itself be a task, and a program that a rank runs must not take itself for one.
   for (const char* name : {"PMI_FD", "PMI_SIZE"}) variables.erase(name);
+  for (const std::string& setting : program.environment) assign(variables, setting);
   if (variables.contains("SLURM_JOB_ID")) {
     const auto step = variables.find("SLURM_STEP_ID");
     variables[mpi::port::kStepVariable] =
@@ -51,7 +52,6 @@ Variables variables_for(const Plan& plan, const Program& program, bool local) {
   } else {
     variables[mpi::port::kStepVariable] = "none";
   }
-  for (const std::string& setting : program.environment) assign(variables, setting);
   std::error_code error;
   if (!fs::equivalent(variables["PWD"], program.directory, error)) {
     variables["PWD"] = program.directory;

@@ -31,6 +31,13 @@ bool is_as_given(int fd, int number) {
   return given == nullptr || given == file_identity(fd);
 }
 
+// A rank's own script may set another job's id too.
+bool is_in_submitted_job() {
+  if (!was_submitted_by_rank() || variable("SLURMD_NODENAME").empty()) return false;
+  const int arena = number_in(wire::kArenaVariable);
+  return variable(identity_variable(arena).c_str()) != file_identity(arena);
+}
+
 std::vector<Fd> ask_for_descriptors() {
   const Fd server = connect_locally(variable(kDescriptorServerVariable));
   char filler = 0;
@@ -92,9 +99,7 @@ void note_once(bool& noted, wire::Milestone milestone) {
 }  // namespace
 
 void attach() {
-  // A rank's own script may set a job's id too.
-  const bool is_other_job = was_submitted_by_rank() && !variable("SLURMD_NODENAME").empty();
-  const bool is_rank = std::getenv(wire::kRankVariable) != nullptr && !is_other_job;
+  const bool is_rank = std::getenv(wire::kRankVariable) != nullptr && !is_in_submitted_job();
   channel.launched = is_rank || start_without_mpiexec();
   channel.rank = number_in(wire::kRankVariable);
   take_descriptors();
