@@ -50,7 +50,12 @@ OPEN = {line.split()[0]: line.split()[1:] for _, line in lines_of("open/*.txt")}
 
 
 # These time something short.
-WHOLE_CORES = {"epochs/held_by_third", "epochs/pscw_pipeline", "epochs/starve"}
+WHOLE_CORES = {
+    "epochs/held_by_third",
+    "epochs/pscw_pipeline",
+    "epochs/starve",
+    "launch/piped_by_stdio",
+}
 # These read the memory or the processes of the whole host.
 WHOLE_HOST = {"windows/freed_pages", "signals/term_twice_behind_env"}
 

@@ -297,7 +297,11 @@ class Agent {
 
   void stand_in_for_launcher() {
     const double limit = plan_.limits.run_timeout_s;
-    if (!uplink_.attended() && limit > 0 && job_time_ > from_seconds(limit)) {
+    if (uplink_.attended()) attended_at_ = clock_.running();
+    // The job may be complete, with its end held until the hosts have given up on the launcher.
+    const bool stands_in = !uplink_.attended() &&
+                           (engine_->has_ranks() || clock_.running() - attended_at_ > kSilentAfter);
+    if (stands_in && limit > 0 && job_time_ > from_seconds(limit)) {
       engine_->abort_job({{"status", kTimeLimitStatus}, {"reason", time_limit_reason(limit)}});
     }
     // A pipe cannot give an error, and an end of file would pass for the input's own.
@@ -491,6 +495,7 @@ class Agent {
   Json flaw_;
   Json outcome_;
   Time job_time_{};  // less suspensions
+  Time attended_at_{};
   Time suspended_at_{};
   Time ask_again_at_{};
   bool launcher_suspended_ = false;
