@@ -84,6 +84,7 @@ class Loop final : public Engine, Machine::Host {
   void rank_stopped(Rank rank) override { machine_.rank_stopped(rank); }
   void rank_continued(Rank rank) override { machine_.rank_continued(rank); }
   void note_leftovers(Rank rank) override { machine_.note_leftovers(rank); }
+  void note_initial_handler() override { machine_.note_initial_handler(); }
   void hold_end() override { machine_.hold_end(); }
   void release_end() override { machine_.release_end(); }
   void note_lost_output() override { machine_.note_lost_output(); }

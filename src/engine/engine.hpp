@@ -48,7 +48,8 @@ class Engine {
   virtual void rank_continued(Rank rank) = 0;
   // For the last rank, before its end: the ranks have left processes running.
   virtual void note_leftovers(Rank rank) = 0;
-  // See protocol::Machine for these three.
+  // See protocol::Machine for these four.
+  virtual void note_initial_handler() = 0;
   virtual void hold_end() = 0;
   virtual void release_end() = 0;
   virtual void note_lost_output() = 0;

@@ -268,6 +268,10 @@ void Machine::follow_last_writes() {
   });
 }
 
+void Machine::note_initial_handler() {
+  note(worlds_.at(kFirstWorld).ranks.front(), wire::Milestone::kTolerant);
+}
+
 void Machine::hold_end() {
   LocalWorld& first = worlds_.at(kFirstWorld);
   if (!std::exchange(first.progress.holds_output, true)) announce_progress(first);

@@ -99,6 +99,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   const MachineHealth& health(MachineId machine) const { return peers_[machine].health; }
   void set_draining(MachineId machine, bool draining);
 
+  // The first ranks have an error handler from their start, and so even before MPI_Init.
+  void note_initial_handler();
   void rank_stopped(Rank rank);
   void rank_continued(Rank rank);
   void note_leftovers(Rank rank) { world_of(rank).progress.leftovers = true; }

@@ -43,12 +43,17 @@ Processors home_among(const std::vector<Processors>& slots) {
   return all.size() > slots.size() || slots.empty() ? all : slots.back();
 }
 
+bool returns_errors(const RankSpec& spec) {
+  return std::ranges::count(spec.executable->environment, "TIDELOCK_INITIAL_ERRHANDLER=mpi_errors_return") > 0;
+}
+
 class MachineSupervisor final : public engine::Supervisor {
  public:
   MachineSupervisor(Plan& plan, MachineParts& parts)
       : plan_(plan),
         self_(parts.self),
         lifeline_(parts.lifeline.get()),
+        has_initial_handler_(std::ranges::any_of(parts.ranks, returns_errors)),
         agent_(poller_, std::move(parts.agent),
                {[this](const auto& type, const auto& message) { on_order(type, message); }}),
         home_(plan.stand_ins ? home_among(slot_processors(plan, parts)) : Processors{}),
@@ -83,7 +88,10 @@ class MachineSupervisor final : public engine::Supervisor {
     if (attempts_) attempts_->start(engine, lifeline_);
   }
 
-  void start_ranks() override { ranks_.start(lifeline_); }
+  void start_ranks() override {
+    if (has_initial_handler_) engine_->note_initial_handler();
+    ranks_.start(lifeline_);
+  }
 
   void tick() override {
     const Time now = read_clock();
@@ -274,6 +282,7 @@ class MachineSupervisor final : public engine::Supervisor {
   Plan& plan_;
   MachineId self_;
   int lifeline_;
+  bool has_initial_handler_;
   bool has_children_ = false;
   std::uint64_t holds_ = 0;
   engine::Poller poller_;  // for the channels, which outlive the engine

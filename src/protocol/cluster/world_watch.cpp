@@ -1,9 +1,5 @@
 #include "protocol/cluster/world_watch.hpp"
 
-#include <sys/wait.h>
-
-#include <csignal>
-
 namespace tidelock::protocol::cluster {
 
 WorldWatch::WorldWatch(const Directory& directory, WorldId world, MachineId self)
@@ -54,11 +50,7 @@ std::optional<Verdict> WorldWatch::overdue_loss(const Gossip& gossip, Time now) 
   if (!loss_clock_ || progress.tolerant) return std::nullopt;
   if (!roster.has_majority() && roster.cut_off().none()) return std::nullopt;
   // A program that has yet to communicate may be reading its input, and set its handler afterwards.
-  // One that has yet to call MPI_Init may never do so, and should not linger after its own crash.
-  const bool has_crashed = progress.any_lost && WIFSIGNALED(progress.lost_status) &&
-                           WTERMSIG(progress.lost_status) != SIGKILL;
-  const bool is_starting =
-      progress.initialized ? !progress.communicates : is_first_ && !has_crashed;
+  const bool is_starting = progress.initialized && !progress.communicates;
   const Time due = *loss_clock_ + (is_starting ? roster.expel_after() : timing::kHandlerGrace);
   bool is_due = gossip.detector().shared_clock(now) >= due;
   for_each_machine((roster.live() - bystanders_).reset(self_), [&](MachineId machine) {
