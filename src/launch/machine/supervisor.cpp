@@ -44,7 +44,8 @@ Processors home_among(const std::vector<Processors>& slots) {
 }
 
 bool returns_errors(const RankSpec& spec) {
-  return std::ranges::count(spec.executable->environment, "TIDELOCK_INITIAL_ERRHANDLER=mpi_errors_return") > 0;
+  return std::ranges::count(spec.executable->environment,
+                            "TIDELOCK_INITIAL_ERRHANDLER=mpi_errors_return") > 0;
 }
 
 class MachineSupervisor final : public engine::Supervisor {
