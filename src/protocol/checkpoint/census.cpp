@@ -1,7 +1,11 @@
 // How a registrar makes a list again, if every store that had it has failed. It asks all stores
 // what they hold. A copy may be of a checkpoint that has been replaced, so an edition counts only
-// if it has a witness: a segment whose holders are all there, and sure of it. No save is committed
-// while the last has a witness.
+// on one of two proofs:
+//
+// - It has a witness: a segment whose holders are all there, and sure of it. No save or drop is
+//   committed while the last save has a witness.
+// - Each segment has a holder that is sure of it, and no recorder has a Notice against it, or can
+//   have had one. No living holder's copy leaves the list until it is in doubt, or that is recorded.
 #include "protocol/checkpoint/registrar.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -10,7 +14,6 @@ namespace {
 using Found = std::map<std::pair<StoreId, std::uint32_t>, Holding>;
 
 bool is_witness(const Found& found, StoreId store, const Holding& own) {
-  if (own.is_sure == 0 || own.settled == 0) return false;
   if (own.listing.other_copy == 0) return true;
   const auto other = found.find({own.listing.other, own.segment});
   return other != found.end() && other->second.is_sure != 0 &&
@@ -18,13 +21,22 @@ bool is_witness(const Found& found, StoreId store, const Holding& own) {
          other->second.listing.other_copy == own.settled;
 }
 
-// Blank unless an edition has a witness, and a copy of every segment.
-CopyList list_of(const Found& found) {
+Listing last_proved(const Found& found, const Layout& layout, Serial doubted) {
   Listing last;
+  std::map<Serial, std::set<std::uint32_t>> unopposed;  // segments, by edition
   for (const auto& [holder, holding] : found) {
-    if (holding.listing.edition > last.edition && is_witness(found, holder.first, holding))
-      last = holding.listing;
+    const Listing& its = holding.listing;
+    if (holding.is_sure == 0 || holding.settled == 0 || its.edition <= last.edition) continue;
+    if (its.edition > doubted && layout.has_every_record_since(its.as_of))
+      unopposed[its.edition].insert(holding.segment);
+    if (unopposed[its.edition].size() == its.segments || is_witness(found, holder.first, holding))
+      last = its;
   }
+  return last;
+}
+
+// Blank unless that edition has a copy of every segment.
+CopyList list_of(const Found& found, const Listing& last) {
   if (last.segments > found.size()) return {};
   CopyList list{.segments = std::vector<Segment>(last.segments),
                 .step = last.step,
@@ -59,6 +71,24 @@ void Registrar::cast_doubt() {
   }
 }
 
+// Before `next_` is committed. Returns whether that must wait.
+bool Registrar::doubt_the_rest() {
+  std::erase_if(sure_, [&](const Holder& each) {
+    return post_.failed(each.first) ||
+           (phase_ == Phase::kRepairing && next_.segments[each.second].copy_at(each.first) != nullptr);
+  });
+  if (sure_.empty()) return false;
+  for (const auto& [store, segment] : sure_) {
+    if (post_.layout.is_prompt(store))
+      order(store, {.verb = Order::Verb::kDoubt, .segment = segment, .is_optional = 1});
+  }
+  if (awaited_.empty()) {
+    sure_.clear();
+    record(list_.edition);
+  }
+  return true;
+}
+
 // Such a store was never given the list.
 bool Registrar::is_beyond_reach(const Holding& holding) const {
   return std::ranges::count(post_.layout.within(name_, {holding.reach, kMostMachines}),
@@ -67,8 +97,13 @@ bool Registrar::is_beyond_reach(const Holding& holding) const {
 
 void Registrar::receive(StoreId from, const Holding& holding) {
   if (!leading_) return;
+  unsettled_.emplace(from, holding.segment);
+  note_trace(from, holding);
+}
+
+// Of a checkpoint that this store may have no list of.
+void Registrar::note_trace(StoreId from, const Holding& holding) {
   const Holder holder{from, holding.segment};
-  unsettled_.insert(holder);
   if (!list_.segments.empty() || !drops_.empty() || phase_ == Phase::kDropping ||
       dropped_.contains(holder)) {
     return;
@@ -97,7 +132,7 @@ void Registrar::finish_census() {
   has_had_census_ = true;
   phase_ = Phase::kIdle;
   const Found found = std::exchange(found_, {});
-  CopyList list = list_of(found);
+  CopyList list = list_of(found, last_proved(found, post_.layout, doubted_));
   if (list.blank()) {
     for (const auto& [holder, holding] : found) note_lost(holding);
     return;

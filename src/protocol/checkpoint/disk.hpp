@@ -36,6 +36,11 @@ class Disk {
   virtual Block allocate(std::size_t bytes) = 0;
   // No store is called afterwards. Tasks may yet be stuck in a file system, and use this object.
   void leave_stores();
+  // Changes a save that counts in `awaited`. Either may be none.
+  void await_instead(SaveId& counted, SaveId save) {
+    awaited += (save ? 1 : 0) - (counted ? 1 : 0);
+    counted = save;
+  }
   // Whether the job may end, as far as this machine knows.
   bool is_done() const { return unwritten == 0 && awaited == 0; }
 
@@ -48,7 +53,7 @@ class Disk {
   std::atomic<bool> closing = false;
   // Names whose last save is not written, among those whose lists this machine's stores hold.
   std::atomic<std::int64_t> unwritten = 0;
-  // Segments of such saves that they hold or held. These outlast the loss of every list.
+  // Segments of such saves that they hold or held, and Notices. These outlast every list.
   std::atomic<std::int64_t> awaited = 0;
   // A save was given up. This is set before that lowers a count, on every machine that counted it.
   std::atomic<bool> gave_up = false;

@@ -34,9 +34,7 @@ void load(Disk& disk, BlockPool* pool, const disk::Location& location, Loaded& l
 }  // namespace
 
 void Copies::await_on_disk(Slot& slot, SaveId save) {
-  if (post_.disk == nullptr) return;
-  post_.disk->awaited += (save ? 1 : 0) - (slot.unwritten ? 1 : 0);
-  slot.unwritten = save;
+  if (post_.disk != nullptr) post_.disk->await_instead(slot.unwritten, save);
 }
 
 void Copies::receive(StoreId /*from*/, const Name& name, const Written& written) {

@@ -28,6 +28,7 @@ void Registrar::set_written(SaveId save) {
   if (is_unwritten() == was_unwritten) return;
   replicate();
   if (!was_unwritten) return;
+  update_notices();
   std::set<Holder> told = std::exchange(former_holders_, {});
   told.merge(holders());
   for (const auto& [store, segment] : told) {

@@ -224,6 +224,32 @@ bool Layout::may_have_listed_alone(const std::vector<MachineId>& lost) const {
   });
 }
 
+std::set<StoreId> Layout::recorders(const Name& name) const {
+  std::set<StoreId> found;
+  for (std::uint32_t i = 0; i < machines() && found.size() < kMostRecorders; ++i) {
+    const MachineId machine = line_.at({}, i);
+    if (!failed({machine}) && !is(machine, Readiness::kJoining))
+      found.insert(store_for(name, machine));
+  }
+  return found;
+}
+
+Turnover Layout::turnover() const {
+  return {established_, machines() - static_cast<std::uint32_t>(ring().machines.size())};
+}
+
+bool Layout::has_every_record_since(Turnover then) const {
+  const std::int64_t stayed =
+      std::ranges::count_if(ring().machines, [&](MachineId id) { return id < then.established; });
+  return turnover().failed <= then.failed + std::min<std::int64_t>(stayed, kMostRecorders / 2);
+}
+
+bool Layout::may_have_known_alone(const std::vector<MachineId>& lost) const {
+  Turnover before = turnover();
+  before.failed -= lost.size();
+  return may_have_listed_alone(lost) && !has_every_record_since(before);
+}
+
 int Layout::fitness(StoreId first, StoreId second) const {
   if (failed(second) || second.machine == first.machine || is(second.machine, Readiness::kJoining))
     return 0;

@@ -19,6 +19,7 @@ class Layout {
  public:
   // With two, a list is no likelier to be lost than the copies that it lists.
   static constexpr std::uint32_t kSuccessors = 2;
+  static constexpr std::uint32_t kMostRecorders = 63;
 
   struct Head {
     Term term;
@@ -75,6 +76,15 @@ class Layout {
   bool may_have_lost_list(const Name& name) const;
   // Whether these machines may have been the only holders of some name's list.
   bool may_have_listed_alone(const std::vector<MachineId>& lost) const;
+
+  // A store on each of the job's machines. Of a large job's it takes the same few for every name,
+  // so that not all need links to all.
+  std::set<StoreId> recorders(const Name& name) const;
+  Turnover turnover() const;
+  // Whether some recorder is left of every majority that there has been since then.
+  bool has_every_record_since(Turnover then) const;
+  // Whether an unwritten save may have gone with these, the last machines to fail, and left no trace.
+  bool may_have_known_alone(const std::vector<MachineId>& lost) const;
 
   // How well `second` suits as the holder of a segment's other copy. Zero if it cannot be.
   int fitness(StoreId first, StoreId second) const;

@@ -39,6 +39,9 @@ enum class Topic : std::uint32_t {
   kListHeld,
   kOutdated,
   kQueued,
+  kNotice,
+  kNoticed,
+  kNoticeHeld,
 };
 
 // Names the registrar of a name, and rises whenever that changes: see Line.
@@ -99,6 +102,12 @@ struct Result {
   wire::CheckpointResult result;
 };
 
+// How many machines the job had had by some moment.
+struct Turnover {
+  std::uint32_t established = 0;
+  std::uint32_t failed = 0;
+};
+
 // What a list says about one copy, so that it can be made again from its holders: see census.cpp.
 struct Listing {
   Serial edition = 0;
@@ -107,6 +116,7 @@ struct Listing {
   std::uint64_t segments = 0;
   Serial other_copy = 0;  // of that segment, if any
   StoreId other;
+  Turnover as_of;
 };
 
 // From the registrar, about one segment. Each gets one Answer.
@@ -120,7 +130,8 @@ struct Order {
     kFetch,     // into the member's window, from `source`
     kWrite,     // the copy `keep` into a pack. The Part to be filled in follows
     kWriteNow,  // the same, for a sync
-    kDoubt,     // that `keep` is still listed, until it is settled on again
+    kDoubt,     // that `keep` is still listed, until it is settled on again. If optional, a
+                // Notice does instead of a silent store's answer
     kReport,    // every segment of the name, in Holdings
     kLoad,      // a copy from a pack. Its Location follows
   };
@@ -132,7 +143,7 @@ struct Order {
   std::int64_t size = 0;
   Serial source_copy = 0;
   StoreId source;
-  std::uint32_t is_optional = 0;   // a move, from a holder that can keep its copy
+  std::uint32_t is_optional = 0;   // a move, from a holder that can keep its copy; or see kDoubt
   std::uint32_t changes_only = 0;  // since `keep`
   std::uint64_t reach = 0;         // the position in the list's Reach
   SaveId unwritten;                // the save that the store is to await on disk, if any
@@ -151,6 +162,7 @@ struct Answer {
 // Tells a new registrar of a copy, which it may not know of and would then never free.
 struct Holding {
   static constexpr Topic kTopic = Topic::kHolding;
+  static constexpr std::uint32_t kNoSegment = UINT32_MAX;
   std::uint32_t segment = 0;
   std::uint32_t is_sure = 0;  // its last Order was to settle
   Serial settled = 0;
@@ -166,6 +178,27 @@ struct Written {
   SaveId save;
   std::uint32_t segment = 0;
   std::uint32_t gave_up = 0;  // see Disk
+};
+
+// From a registrar to the job's recorders: see Layout.
+struct Notice {
+  static constexpr Topic kTopic = Topic::kNotice;
+  Serial serial = 0;   // none if it needs no answer
+  Serial doubted = 0;  // a holder may be sure of this edition, or an earlier one, and be wrong
+  SaveId unwritten;    // these two are as in an Order
+  std::uint64_t reach = 0;
+  std::uint64_t gave_up = 0;  // see Disk
+};
+
+struct Noticed {
+  static constexpr Topic kTopic = Topic::kNoticed;
+  Serial serial = 0;
+};
+
+// Tells a new registrar what a recorder has.
+struct NoticeHeld {
+  static constexpr Topic kTopic = Topic::kNoticeHeld;
+  Notice notice;
 };
 
 // A drop that has taken effect, and whose member may yet join it again at a successor.

@@ -116,6 +116,7 @@ void Registrar::conclude(CallId id, Outcome outcome) {
       if (order.verb == Order::Verb::kSettle) unsettled_.insert(holder);
     }
     next_ = {};
+    recording_.reset();
     loading_.clear();
   }
   if (id == ahead_of_repair_ && outcome == Outcome::kAbandoned) ahead_of_repair_ = 0;
@@ -132,11 +133,15 @@ void Registrar::receive(StoreId from, const Answer& answer) {
   if (answer.serial != round_) return;
   const auto given = awaited_.extract({from, answer.segment});
   if (!given) return;
+  sure_.erase(given.key());
   if (answer.outcome != Outcome::kDone) return note_failure(from, given.mapped(), answer);
   if (answer.segment >= list_.segments.size()) return;
+  const Order& order = given.mapped();
+  const bool ends_witness =
+      phase_ == Phase::kSaving && order.verb == Order::Verb::kDoubt && order.is_optional == 0;
   for (const Copy& copy : list_.segments[answer.segment].copies) {
     const Holder holder{copy.store, answer.segment};
-    if (given.mapped().verb == Order::Verb::kDoubt ? copy.serial != 0 : can_restore_without(holder))
+    if (ends_witness ? copy.serial != 0 : can_restore_without(holder))
       awaited_.erase(holder);
   }
 }
@@ -158,6 +163,7 @@ void Registrar::machines_changed() {
   const bool fewer_drops = forget_lost_drops();
   if (update_successors() || fewer_drops) replicate();
   send_next_replica();
+  are_notices_due_ = true;
   review_at_ = post_.now;
   if (!is_fresh_from_disk_) announce(list_.surviving(post_));
 }
@@ -183,6 +189,7 @@ void Registrar::commit(CopyList list) {
 
 void Registrar::replicate() {
   count_unwritten();
+  are_notices_due_ = true;
   replica_ = post_.next_serial(name_);
   behind_ = successors_;
   std::erase_if(known_, [&](StoreId each) { return !has_list() || !successors_.contains(each); });
@@ -289,7 +296,7 @@ void Registrar::receive(StoreId from, const Replicated& replicated) {
 
 bool Registrar::unneeded() const {
   return !has_list() && incoming_.empty() && calls_.empty() && phase_ == Phase::kIdle &&
-         behind_.empty() && awaited_.empty() && unsettled_.empty() && !asked_ && surplus_.empty();
+         behind_.empty() && awaited_.empty() && unsettled_.empty() && !asked_ && surplus_.empty() && told_.empty();
 }
 
 bool Registrar::may_leave() const {

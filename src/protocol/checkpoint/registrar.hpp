@@ -6,6 +6,7 @@
 //
 // registrar.cpp follows calls, failures and successors. rounds.cpp saves, restores and copies
 // again. disk_rounds.cpp writes, syncs and loads. census.cpp makes a lost list again.
+// recording.cpp tells the recorders.
 #pragma once
 
 #include "protocol/checkpoint/term_state.hpp"
@@ -26,12 +27,14 @@ class Registrar : TermState {
   void receive(StoreId from, const Replica& replica, Bytes part);
   void receive(StoreId from, const Replicated& replicated);
   void receive(StoreId from, const Reply& reply, Bytes locations);
+  void receive(StoreId from, const Noticed& noticed);
+  void receive(StoreId from, const NoticeHeld& held);
   void machines_changed();
   // Does whatever the last input, or the time, has made possible.
   void advance();
 
   bool wants_tick() const {
-    return review_at_.has_value() || phase_ == Phase::kChecking ||
+    return review_at_.has_value() || recording_.has_value() || phase_ == Phase::kChecking ||
            (leading_ && counted_ && !asked_);
   }
   // Whether it has nothing to keep and nothing to do.
@@ -61,6 +64,9 @@ class Registrar : TermState {
   // rounds.cpp
   bool start_something();
   void serve(const Call& call);
+  void check_membership();
+  void start_drop();
+  void continue_drop();
   void serve_as_member(const Call& call);
   void drop_from_memory();
   bool review();
@@ -88,11 +94,20 @@ class Registrar : TermState {
 
   // census.cpp
   void cast_doubt();
+  bool doubt_the_rest();
+  void note_trace(StoreId from, const Holding& holding);
   bool is_beyond_reach(const Holding& holding) const;
   bool needs_census() const;
   void start_census();
   void finish_census();
   void note_lost(const Holding& holding);
+
+  // recording.cpp
+  Notice current_notice() const;
+  void send_notice(StoreId recorder, const Notice& notice);
+  void record(Serial doubted);
+  bool finish_recording();
+  void update_notices();
 
   // disk_rounds.cpp
   bool is_unwritten() const { return list_.save && list_.save != written_; }

@@ -14,7 +14,7 @@ void Registrar::advance() {
   put_repair_off();
   while (leading_ && behind_.empty()) {
     clear_surplus();
-    if (!awaited_.empty() || !behind_.empty()) return;
+    if (!awaited_.empty() || !behind_.empty() || !finish_recording()) return;
     switch (phase_) {
       case Phase::kIdle:
         if (!start_something()) return;
@@ -29,6 +29,9 @@ void Registrar::advance() {
         // The successors may have been expelled along with it.
         if (!post_.host.is_settled(question_)) return;
         serve_as_member(calls_.at(serving_));
+        break;
+      case Phase::kDoubting:
+        continue_drop();
         break;
       case Phase::kAsking:
         return;
@@ -65,6 +68,7 @@ bool Registrar::start_something() {
     start_census();
     return true;
   }
+  if (are_notices_due_) update_notices();
   if (!unsettled_.empty()) {
     settle(Phase::kIdle);
     return true;
@@ -88,14 +92,29 @@ void Registrar::serve(const Call& call) {
     conclude(serving_, Outcome::kAbandoned);
   } else if (call.task == Task::kSave) {
     start_save(call);
-  } else if (call.task == Task::kRestore || (post_.disk != nullptr && !drops_.contains(serving_))) {
-    // A successor that has taken over does not answer, so an expelled registrar gets no further.
-    replicate();
-    question_ = post_.host.question_membership();
-    phase_ = Phase::kChecking;
+  } else if (call.task == Task::kRestore || (call.task == Task::kSync && post_.disk != nullptr)) {
+    check_membership();
   } else {
-    drop_from_memory();
+    start_drop();
   }
+}
+
+// A successor that has taken over does not answer, so an expelled registrar gets no further.
+void Registrar::check_membership() {
+  replicate();
+  question_ = post_.host.question_membership();
+  phase_ = Phase::kChecking;
+}
+
+// Once its member has gone, no successor would know whom to tell.
+void Registrar::start_drop() {
+  start_round(Phase::kDoubting);
+  for (const auto& [store, segment] : holders())
+    order(store, {.verb = Verb::kDoubt, .segment = segment});
+}
+
+void Registrar::continue_drop() {
+  post_.disk != nullptr && !drops_.contains(serving_) ? check_membership() : drop_from_memory();
 }
 
 // This machine was still one of the job's after the call was made.
@@ -143,7 +162,7 @@ void Registrar::order(StoreId store, Order order, Bytes tail) {
   if (order.keep != 0) {
     const Copy& other = list_.segments[order.segment].other_than(store);
     order.listing = {list_.edition,         list_.save,   list_.step,
-                     list_.segments.size(), other.serial, other.store};
+                     list_.segments.size(), other.serial, other.store, post_.layout.turnover()};
   }
   order.reach = reach_.position;
   order.unwritten = awaited_by(store, order);
@@ -221,6 +240,7 @@ void Registrar::pass_over_silent_holders() {
     }
     if (post_.layout.is_prompt(store)) return false;
     if (can_restore_without(each.first)) return true;
+    if (order.verb == Verb::kDoubt) return order.is_optional != 0;
     if (order.verb == Verb::kSettle) return order.keep == 0 && phase_ != Phase::kDropping;
     if (order.verb != Verb::kCopy ||
         !has_better_partner(segment, next_.segments[segment].copies[0].store, store)) {
@@ -237,6 +257,7 @@ void Registrar::start_save(const Call& call) {
   if (post_.disk != nullptr) next_.save = {post_.disk->job, round_};
   done_.assign(call.size, false);
   full_.clear();
+  sure_ = holders();
   for (const auto& [i, member] : call.members) {
     next_.segments.push_back({member.size, {Copy{round_, member.store}}});
     const bool has_base = listed(member.store, i) != 0 && list_.segments[i].size == member.size;
@@ -273,9 +294,10 @@ void Registrar::continue_save() {
       order(member, {.verb = Verb::kComplete, .segment = i, .source_copy = copies[0].serial});
     }
   }
-  if (!awaited_.empty()) return;
+  if (!awaited_.empty() || doubt_the_rest()) return;
   next_.saved_at = post_.now;
   commit(std::exchange(next_, {}));
+  if (is_unwritten()) record(0);
   announced_ = list_.surviving(post_);
   ahead_of_repair_ = 0;
   review_at_ = post_.now;
@@ -315,6 +337,7 @@ void Registrar::repair(std::uint32_t segment) {
 bool Registrar::start_repair() {
   start_round(Phase::kRepairing);
   next_ = list_;
+  sure_ = holders();
   for (std::uint32_t i = 0; i < next_.segments.size(); ++i) repair(i);
   if (awaited_.empty()) {
     // Those that were passed over may have memory by then.
@@ -346,6 +369,7 @@ void Registrar::put_repair_off() {
 
 // A copy that was to be moved stays, if the segment would otherwise be left with fewer.
 void Registrar::finish_repair() {
+  start_round(Phase::kRepairing);
   for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
     Segment& segment = next_.segments[i];
     for (const Copy& old : list_.segments[i].copies) {
@@ -357,6 +381,7 @@ void Registrar::finish_repair() {
       }
     }
   }
+  if (doubt_the_rest()) return;
   commit(std::exchange(next_, {}));
   is_fresh_from_disk_ = false;
   ahead_of_repair_ = 0;

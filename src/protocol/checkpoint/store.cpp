@@ -46,7 +46,10 @@ void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes bod
   const Name& name = envelope.name;
   const auto to_copies = [&](const auto& note, Bytes) { copies_.receive(from, name, note); };
   on<Order>(envelope, body,
-            [&](const Order& order, Bytes tail) { copies_.receive(from, name, order, tail); });
+            [&](const Order& order, Bytes tail) {
+ if (order.verb == Order::Verb::kReport) notices_.report(from, name);
+ copies_.receive(from, name, order, tail); });
+  on<Notice>(envelope, body, [&](const Notice& notice, Bytes) { notices_.receive(from, name, notice); });
   on<Pull>(envelope, body, to_copies);
   on<Credit>(envelope, body, to_copies);
   on<Written>(envelope, body, to_copies);
@@ -72,10 +75,12 @@ void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes bod
   on<Join>(envelope, body, without_tail);
   on<Holding>(envelope, body, without_tail);
   on<ListHeld>(envelope, body, without_tail);
+  on<NoticeHeld>(envelope, body, without_tail);
   on<Replica>(envelope, body, to_registrar);
   if (!registrars_.contains(name)) return;
   on<Leave>(envelope, body, without_tail);
   on<Answer>(envelope, body, without_tail);
+  on<Noticed>(envelope, body, without_tail);
   on<Queued>(envelope, body, without_tail);
   on<Replicated>(envelope, body, without_tail);
   on<Reply>(envelope, body, to_registrar);
@@ -101,6 +106,7 @@ void CheckpointStore::spread_news() {
   if (!post_.layout.take_news() || expelled()) return;
   calls_.machines_changed();
   copies_.machines_changed();
+  notices_.machines_changed();
   // The last one may have been expelled, and still be writing.
   const std::uint32_t term = post_.cataloguer_term();
   if (post_.disk != nullptr && post_.cataloguer(term) == post_.self) cataloguer(term);

@@ -1,13 +1,14 @@
 // The part of an engine that keeps checkpoints, with no I/O. There is one for each slot, which
 // lasts as long as the machine does. Stores share nothing, so a machine's can all run at once.
 //
-// A store has three roles. Calls speaks for the rank in that slot, Copies holds copies of anybody's
-// segments, and a Registrar keeps the list of a name. One store of a job that has a checkpoint
+// A store has four roles. Calls speaks for the rank in that slot, Copies holds copies of anybody's
+// segments, a Registrar keeps the list of a name, and Notices what must outlast that. One store of a job that has a checkpoint
 // folder is also its Cataloguer.
 #pragma once
 
 #include "protocol/checkpoint/cataloguer.hpp"
 #include "protocol/checkpoint/copies.hpp"
+#include "protocol/checkpoint/notices.hpp"
 #include "protocol/checkpoint/registrar.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -54,6 +55,7 @@ class CheckpointStore {
   Post post_;
   Calls calls_{post_};
   Copies copies_{post_, calls_};
+  Notices notices_{post_};
   Registrars registrars_;
   bool review_due_ = false;  // at one of them
   std::set<Name> moving_;

@@ -35,6 +35,7 @@ class TermState {
     kRepairing,
     kChecking,
     kFetching,
+    kDoubting,  // the holders, before a drop
     kDropping,
     kRefusing,  // a drop that the folder has failed
     kAsking,    // the cataloguer, for a drop or for the restore that is being served
@@ -54,6 +55,14 @@ class TermState {
   struct Sync {
     SaveId save;
     Serial since = 0;
+  };
+
+  // Of a Notice that the next step waits for.
+  struct Recording {
+    Serial serial = 0;
+    Time since{};
+    std::set<StoreId> lacking;
+    std::size_t confirmed = 0;
   };
 
   using Holder = std::pair<StoreId, std::uint32_t>;  // a store, and a segment
@@ -81,9 +90,15 @@ class TermState {
   std::set<Holder> unsettled_;  // may hold something that is not listed
   CopyList next_;
   std::vector<bool> done_;  // segments that are fetched, or that are complete without a partner
+  std::set<Holder> sure_;   // of copies that `next_` does not list, and not yet in doubt
+
+  std::optional<Recording> recording_;
+  std::map<StoreId, Notice> told_;  // recorders that await a save on disk
+  bool are_notices_due_ = true;
 
   bool has_had_census_ = false;
   std::map<Holder, Holding> found_;  // for it
+  Serial doubted_ = 0;  // likewise: see Notice
 
   std::optional<Time> review_at_;  // of how many copies are left
   std::uint64_t repairs_ = 0;

@@ -229,8 +229,8 @@ void Termination::follow_progress(Time now) {
   }
 }
 
-// A machine reports its end only once the saves that it knows of are written. If all that list a
-// save go without that report, it may have gone with them.
+// A machine reports its end only once the saves that it knows of are written. If all that know of
+// one go without that report, it may have gone with them.
 void Termination::follow_last_saves() {
   LocalProgress local = judge_.local();
   if (!local.writes_last_saves) gone_before_last_saves_ = roster_.final();
@@ -240,7 +240,7 @@ void Termination::follow_last_saves() {
                    [&](MachineId machine) {
                      if (roster_.state(machine) != MachineState::kRetired) lost.push_back(machine);
                    });
-  if (lost.empty() || !layout_of(judge_.directory(), gossip_).may_have_listed_alone(lost)) return;
+  if (lost.empty() || !layout_of(judge_.directory(), gossip_).may_have_known_alone(lost)) return;
   local.exit_code = ExitJudge::kSaveInDoubt;
   judge_.set_local(local);
 }
