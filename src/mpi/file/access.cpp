@@ -147,9 +147,11 @@ void Access::run_alone() {
   const Guard guard(storage, takes_locks() ? Survey::of(walk).span : ByteSpan{}, use_of(direction),
                     need);
   if (writes && takes_locks()) refuse_if_replaced();
-  (writes ? write_alone : read_alone)(storage, walk, payload);
+  run_unguarded();
 }
 
-void Access::write_unguarded() { write_alone(storage, walk, payload); }
+void Access::run_unguarded() {
+  (direction == Direction::kWrite ? write_alone : read_alone)(storage, walk, payload);
+}
 
 }  // namespace tidelock::mpi::file

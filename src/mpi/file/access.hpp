@@ -38,7 +38,7 @@ struct Access {
   void await_earlier_holders();
   void run_alone();
   // For a caller that has the Guard.
-  void write_unguarded();
+  void run_unguarded();
 
   const Direction direction;
   Storage& storage;

@@ -91,6 +91,7 @@ void File::end_merges() {
 
 File& begin_call(MPI_File handle) {
   message::begin_call();
+  port::poll();  // a program may poll the file while others wait for its nonblocking call
   return files.get(handle);
 }
 

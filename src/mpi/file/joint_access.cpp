@@ -105,29 +105,26 @@ void JointAccess::await_earlier_holders() {
 }
 
 // A nonblocking read may not wait, so its ranks meet until each has found its bytes free.
-Routine JointAccess::outlast_earlier_holders(Exchange& exchange) {
+Routine JointAccess::once_free(Exchange& exchange, std::function<void()> action) {
   Guard guard(access_->storage, Survey::of(uncut_.value_or(access_->walk)).span, Guard::Use::kRead,
-              Guard::Need::kIfPossible, std::defer_lock);
-  for (bool is_free = at_once_;; std::this_thread::sleep_for(200us)) {
+              std::max(access_->need, Guard::Need::kIfPossible), std::defer_lock);
+  for (bool is_free = false;; std::this_thread::sleep_for(200us)) {
     first_error_.attempt([&] {
-      if (is_free || !guard.try_and_park()) return;
+      if (is_free || !guard.try_and_park() || !guard.resume()) return;
       is_free = true;
-      guard.release();
-      if (uncut_) end_with_file();
+      action();
     });
+    guard.release();
     Anyone anyone{!is_free && first_error_.good()};
     co_await share(exchange, anyone);
     if (!anyone.waits) break;
   }
 }
 
-// Any writer may rely on another rank's lock on a window, and so waits to hear.
+// Any rank may rely on another rank's lock on a window, and so waits to hear.
 void JointAccess::forbid_waiting() {
   may_wait_ = false;
-  if (!access_ || !access_->takes_locks()) return;
-  locks_late_ = access_->direction == Direction::kWrite;
-  at_once_ = !locks_late_;
-  unmerged_ = true;
+  locks_late_ = access_ && access_->takes_locks();
 }
 
 void JointAccess::finish_before_unlock() {
@@ -143,7 +140,7 @@ void JointAccess::finish_before_unlock() {
 }
 
 void JointAccess::write_part() {
-  if (std::exchange(is_due_, false)) access_->write_unguarded();
+  if (std::exchange(is_due_, false)) access_->run_unguarded();
 }
 
 Routine JointAccess::run(Exchange& exchange) {
@@ -156,13 +153,12 @@ Routine JointAccess::run(Exchange& exchange) {
 
 Routine JointAccess::transfer(Exchange& exchange) {
   const int ranks = file_->comm->size();
-  const auto run_alone = [&] { first_error_.attempt([&] { access_->run_alone(); }); };
   const auto own_outlook = [&] {
     CommonFacts own{.hints = file_->hints,
                     .least = hold_,
                     .most = hold_,
                     .locks_late = locks_late_,
-                    .unmerged = unmerged_};
+                    .unmerged = unmerged_ || locks_late_};
     if (first_error_.good()) {
       own.survey = Survey::of(access_->walk);
       own.writers = access_->direction == Direction::kWrite ? 1 : 0;
@@ -171,14 +167,15 @@ Routine JointAccess::transfer(Exchange& exchange) {
     return own;
   };
   CommonFacts all = own_outlook();
-  if (at_once_) run_alone();
   all.refused = !first_error_.good();
   co_await share(exchange, all);
   if ((may_wait_ || all.writers == 0) && !all.refused && all.has_guests()) {
     if (may_wait_) {
       first_error_.attempt([&] { await_earlier_holders(); });
     } else {
-      co_await outlast_earlier_holders(exchange);
+      Routine wait = once_free(exchange, [] {});
+      co_await wait;
+      if (uncut_) first_error_.attempt([&] { end_with_file(); });
     }
     all = own_outlook();
     all.refused = !first_error_.good();
@@ -195,8 +192,14 @@ Routine JointAccess::transfer(Exchange& exchange) {
     Routine part = turns.run(Survey::of(access_->walk).span, [&] { write_part(); });
     co_await part;
   } else if (!all.refused) {
-    if (!at_once_) run_alone();
-    if (all.writers == 0) co_return;  // nobody's result depends on another's
+    if (all.locks_late) {
+      Routine part = once_free(exchange, [&] { access_->run_unguarded(); });
+      co_await part;
+    } else {
+      first_error_.attempt([&] { access_->run_alone(); });
+    }
+    // No reader's result depends on another's, but a holder must not unlock before all have read.
+    if (all.writers == 0 && all.most == Hold::kNone) co_return;
   }
   is_due_ = false;
   first_error_.add(unlock_error_);

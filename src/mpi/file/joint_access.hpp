@@ -32,7 +32,7 @@ class JointAccess final : public rma::LockedWork {
   void end_with_file();
   void write_part();
   void await_earlier_holders();
-  collective::Routine outlast_earlier_holders(collective::Exchange& exchange);
+  collective::Routine once_free(collective::Exchange& exchange, std::function<void()> action);
   collective::Routine transfer(collective::Exchange& exchange);
 
   std::shared_ptr<File> file_;
@@ -43,7 +43,6 @@ class JointAccess final : public rma::LockedWork {
   std::optional<Walk> uncut_;  // before it was ended with the file
   bool may_wait_ = true;
   bool locks_late_ = false;  // its part needs a file lock, for which it cannot wait
-  bool at_once_ = false;     // this rank reads its own part before it hears from any other
   bool is_due_ = false;      // its part is yet to be written, and still may be
   bool unmerged_ = false;    // no other rank can do its part
   bool entrusted_ = false;   // mergers may have bytes of this rank's to write

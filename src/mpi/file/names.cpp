@@ -19,8 +19,54 @@ namespace fs = std::filesystem;
 
 constexpr ByteSpan kLastByte{Walk::kBeyond - 1, Walk::kBeyond};
 
+// A file that is there only to be locked. Its holder deletes it before letting go.
+class HiddenLock {
+ public:
+  HiddenLock(std::string path, Patience patience) : path_(std::move(path)), patience_(patience) {}
+  ~HiddenLock() {
+    if (guard_) unlink(path_.c_str());
+  }
+  HiddenLock(const HiddenLock&) = delete;
+  HiddenLock& operator=(const HiddenLock&) = delete;
+
+  void await() {
+    lock(O_RDONLY, Guard::Use::kRead);
+    guard_.reset();
+    file_.reset();
+  }
+  // A folder that takes no such file takes no other either, so there is no creation to order.
+  void take() { lock(O_RDWR | O_CREAT, Guard::Use::kWrite); }
+
+ private:
+  bool open(int flags) try {
+    file_.emplace(path_, flags | O_NOFOLLOW | O_NONBLOCK, 0666, patience_);
+    return true;
+  } catch (const Error& error) {
+    if (error.error_class() == MPI_ERR_IO && ((flags & O_CREAT) != 0 || Identity::of(path_))) throw;
+    return false;
+  }
+
+  bool is_current() const { return file_->identity() && file_->has_its_name(); }
+
+  void lock(int flags, Guard::Use use) {
+    for (; open(flags); guard_.reset()) {
+      try {
+        guard_.emplace(*file_, kLastByte, use, Guard::Need::kIfPossible);
+        if (is_current()) return;
+      } catch (const Error&) {
+        if (is_current()) throw;  // NFS refuses a file that another machine has deleted
+      }
+    }
+  }
+
+  std::string path_;
+  Patience patience_;
+  std::optional<Storage> file_;
+  std::optional<Guard> guard_;
+};
+
 // A byte of the folder stands for the name, whether or not a file has it. A folder can be locked
-// only to read, and a network file system keeps that lock to one machine.
+// only to read. A network file system may keep that lock to one machine, so it gets a HiddenLock.
 class FolderLock {
  public:
   FolderLock(const std::string& path, Patience patience) {
@@ -34,13 +80,18 @@ class FolderLock {
       failure_ =
           Error(cause.error_class(), "no folder above {} can be locked: {}", path, cause.message());
     }
+    if (!folder_ || error || is_on_own_disk(folder_->fd())) return;
+    hidden_.emplace(real.parent_path() / formatted(".lock-name-{:x}", offset), patience);
+    folder_.reset();  // opening it has made NFS forget which names it lacked
   }
 
-  void await() const {
+  void await() {
+    if (hidden_) hidden_->await();
     if (folder_) await_readers(*folder_, byte_);
   }
   void take() {
     if (failure_) throw Error(*failure_);
+    if (hidden_) return hidden_->take();
     guard_.emplace(*folder_, byte_, Guard::Use::kRead, Guard::Need::kIfPossible);
   }
 

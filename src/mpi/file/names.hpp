@@ -11,7 +11,7 @@ namespace tidelock::mpi::file {
 
 // Comes before an open. Waits for an earlier holder that has begun to create or delete the file.
 void await_name(const std::string& path, Patience patience);
-// Keeps later holders' await_name() waiting, on this machine at least.
+// Keeps later holders' await_name() waiting.
 Held lock_for_creation(const std::string& path, Patience patience);
 
 class Deletion {

@@ -54,7 +54,18 @@ std::optional<Identity> identify(int fd, const char* path, int flags) {
                   (file.stx_mask & STATX_BTIME) != 0 ? time_of(file.stx_btime) : Time{}};
 }
 
+bool is_unshared(const struct statfs& system) {
+  const auto is = [&](unsigned type) { return system.f_type == type; };
+  return is(EXT4_SUPER_MAGIC) || is(kXfs) || is(BTRFS_SUPER_MAGIC) || is(TMPFS_MAGIC) ||
+         is(OVERLAYFS_SUPER_MAGIC);
+}
+
 }  // namespace
+
+bool is_on_own_disk(int fd) {
+  struct statfs system {};
+  return fstatfs(fd, &system) == 0 && is_unshared(system);
+}
 
 std::optional<Identity> Identity::of(const std::string& path) {
   return identify(AT_FDCWD, path.c_str(), 0);
@@ -85,10 +96,8 @@ Storage::Storage(std::string path, int flags, int permissions, Patience patience
   insist("examine", [&] { return fstat(fd_.get(), &file) | fstatfs(fd_.get(), &system); });
   if (S_ISDIR(file.st_mode)) throw Error(MPI_ERR_BAD_FILE, "{} is a directory", path_);
   on_nfs_ = system.f_type == NFS_SUPER_MAGIC;
-  const auto is = [&](unsigned type) { return system.f_type == type; };
   regular_ = S_ISREG(file.st_mode);
-  local_ = regular_ && (is(EXT4_SUPER_MAGIC) || is(kXfs) || is(BTRFS_SUPER_MAGIC) ||
-                        is(TMPFS_MAGIC) || is(OVERLAYFS_SUPER_MAGIC));
+  local_ = regular_ && is_unshared(system);
   std::error_code unknown;
   const std::filesystem::path real = std::filesystem::canonical(path_, unknown);
   folder_ = (unknown ? std::filesystem::path(path_) : real).parent_path();

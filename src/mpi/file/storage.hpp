@@ -16,6 +16,9 @@ namespace tidelock::mpi::file {
 // Throws the Error that `errno` stands for: "cannot ACTION PATH: why".
 [[noreturn]] void throw_errno(const char* action, const std::string& path);
 
+// Whether that file or folder is on a file system that only this machine uses.
+bool is_on_own_disk(int fd);
+
 // Whether to wait for a file lock whose holder is paused or silent. An error would only end a
 // program that handles none, or go unread.
 enum class Patience : std::uint8_t { kEndless, kBounded };

@@ -2,6 +2,7 @@
 // bytes of a nonblocking collective call, for which another rank holds the lock.
 // "read": that is rank 2, and the read must not be followed by rank 1's late write.
 // "patient": the same, but rank 1 wakes soon, so the read must succeed.
+// "early": in atomic mode, rank 0 calls before rank 1 writes and unlocks. It must read that write.
 // "write": that is rank 1, and rank 0's unlock of another lock must not undo rank 2's write.
 // "control" makes the read a blocking one, and leaves out the other lock.
 #include <mpi-ext.h>
@@ -53,6 +54,23 @@ static int read_holds(int patient) {
   return error ? !patient : seen == record;
 }
 
+static int early_read_holds(void) {
+  int seen = -1;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_File_set_atomicity(joint, !control);
+  if (rank == 1) {
+    hear(0);
+    MPI_File_write_at(own, 0, &rank, 1, MPI_INT, MPI_STATUS_IGNORE);
+  } else {
+    if (rank == 2) take_lock(0);
+    MPI_File_iread_at_all(joint, 0, &seen, rank == 0, MPI_INT, &request);
+    if (rank == 0) tell(1);
+  }
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  if (rank > 0) MPI_Win_unlock(0, win);
+  return seen == 1;
+}
+
 static int write_holds(void) {
   MPI_Request request = MPI_REQUEST_NULL;
   if (rank == 2) {
@@ -88,7 +106,10 @@ int main(int argc, char** argv) {
   MPI_File_open(pair, "record", MPI_MODE_RDWR, MPI_INFO_NULL, &joint);
   if (rank == 1) take_lock(0);
   MPI_Barrier(MPI_COMM_WORLD);
-  const int ok = writes ? write_holds() : read_holds(strcmp(argv[1], "patient") == 0 && !control);
+  const int ok = writes ? write_holds()
+                 : strcmp(argv[1], "early") == 0
+                     ? early_read_holds()
+                     : read_holds(strcmp(argv[1], "patient") == 0 && !control);
   if (rank == 0) printf("RESULT name=guest_part ok=%d\n", ok);
   MPI_File_close(&joint);
   MPI_File_close(&own);

@@ -55,8 +55,14 @@ int open(const char* path, int flags, ...) {
 int fcntl(int file, int command, ...) {
   va_list rest;
   va_start(rest, command);
-  const struct flock* lock = va_arg(rest, const struct flock*);
+  struct flock* lock = va_arg(rest, struct flock*);
   va_end(rest);
+  struct stat about;
+  if (command == F_OFD_GETLK && scene && strstr(scene, "far_") && fstat(file, &about) == 0 &&
+      S_ISDIR(about.st_mode)) {
+    lock->l_type = F_UNLCK;  // as on NFS, a folder's locks keep to one machine
+    return 0;
+  }
   const int result = (int)syscall(SYS_fcntl, file, command, lock);
   if (stop_holder_in_resize && command == F_OFD_SETLK && lock->l_start == 0 && result == 0) {
     stop_holder_in_resize = 0;
