@@ -1,6 +1,7 @@
 #include "engine/local/copy_memory.hpp"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <atomic>
@@ -25,6 +26,15 @@ std::optional<std::int64_t> number_in(const std::filesystem::path& path,
   }
   std::int64_t number = 0;
   return file >> number ? std::optional(number) : std::nullopt;
+}
+
+// Under `ulimit -d`, which the engine's heap and stacks count against too.
+bool has_data_to_spare(std::size_t bytes) {
+  rlimit limit{};
+  getrlimit(RLIMIT_DATA, &limit);
+  return limit.rlim_cur == RLIM_INFINITY ||
+         number_in("/proc/thread-self/status", "VmData:").value_or(0) * 1024 + bytes <=
+             limit.rlim_cur;
 }
 
 // Looks again after each few megabytes, far fewer than it leaves to others.
@@ -53,7 +63,8 @@ bool has_room_for(std::int64_t bytes) {
 
 bool has_room_for_copies(std::size_t bytes) {
   const std::size_t needed = bytes + kLeftToOthers;
-  return has_room_for(static_cast<std::int64_t>(needed)) && has_addresses_to_spare(needed);
+  return has_room_for(static_cast<std::int64_t>(needed)) && has_addresses_to_spare(needed) &&
+         has_data_to_spare(needed);
 }
 
 protocol::checkpoint::Block allocate_for_copies(std::size_t bytes) {
