@@ -120,7 +120,7 @@ void join_folder_claim(const Plan& plan) {
   if (std::error_code absent; std::filesystem::is_directory(claimed_path(plan), absent)) {
     engine::Folder folder(claimed_path(plan));
     if (const std::string name = last_owner_file(folder.list(), start_of_token(plan));
-        !name.empty()) {
+        !name.empty() && shows_living_owner(plan, folder, name, number_in(name))) {
       write_all(folder.open_descriptor(name, O_WRONLY | O_APPEND).get(), describe_new_owner(plan));
       return;
     }

@@ -180,6 +180,11 @@ std::optional<Time> date_of_run(const engine::Folder& folder, std::uint32_t run)
   return std::nullopt;
 }
 
+std::optional<Time> last_sign(const Plan& plan, const engine::Folder& folder,
+                              const std::string& name, std::uint32_t number) {
+  return plan.is_ensemble() ? date_of_run(folder, number) : date_of(folder, name);
+}
+
 // A job's leader writes to the folder for as long as it has a majority. No firewall hides that.
 class WriteWatch {
  public:
@@ -242,6 +247,18 @@ std::optional<bool> owner_lives(engine::Folder& folder, const std::string& name)
   return std::nullopt;
 }
 
+bool shows_living_owner(const Plan& plan, engine::Folder& folder, const std::string& name,
+                        std::uint32_t number) {
+  if (sign_from_lock({}, folder, name) == Sign::kAlive) return true;
+  WriteWatch writes;
+  for (Time waited{}; waited < kTimeToLoseLead + kTimeToConfirm; waited += kLook / 10) {
+    writes.look([&] { return last_sign(plan, folder, name, number); });
+    if (writes.wrote_before != Time{}) return true;
+    std::this_thread::sleep_for(kLook / 10);
+  }
+  return false;
+}
+
 void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::string& name,
                         std::uint32_t number, const Say& say) {
   const Time began = read_clock();
@@ -254,8 +271,7 @@ void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::str
     const Sign sign =
         owner->addresses.empty() ? lock : sign_from_ports(*owner, plan, lock == Sign::kAlive);
     const Time now = read_clock();
-    writes.look(
-        [&] { return plan.is_ensemble() ? date_of_run(folder, number) : date_of(folder, name); });
+    writes.look([&] { return last_sign(plan, folder, name, number); });
     alive_at = sign == Sign::kAlive ? now : std::max(alive_at, writes.wrote_before);
     // A firewall can refuse a connection just as a host without the engine does.
     const bool may_write = lock != Sign::kDead && now - alive_at < kTimeToConfirm;

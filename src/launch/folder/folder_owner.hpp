@@ -31,5 +31,9 @@ std::optional<bool> owner_lives(engine::Folder& folder, const std::string& name)
 // std::runtime_error if it lives. `number` is that job's, and `plan` is of the job that asks.
 void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::string& name,
                         std::uint32_t number, const Say& say);
+// Whether the owner's lock or its signs of life show here, which they do in no copy of the folder.
+// Without the lock it waits for some seconds.
+bool shows_living_owner(const Plan& plan, engine::Folder& folder, const std::string& name,
+                        std::uint32_t number);
 
 }  // namespace tidelock::launch
