@@ -165,12 +165,20 @@ def test_machines_that_retire_during_the_last_writes_fail_no_job(mpi, folder, ga
 def test_losing_a_quarter_of_the_machines_during_the_last_writes_fails_no_job(
     folder, gate, stuck, first
 ):
+    outlive_during_the_last_writes(folder, gate, stuck, [(first + i) % 12 for i in range(3)])
+
+
+def test_scattered_losses_during_the_last_writes_fail_no_job(folder, gate, stuck):
+    outlive_during_the_last_writes(folder, gate, stuck, [1, 5, 9])
+
+
+def outlive_during_the_last_writes(folder, gate, stuck, lost):
     job = folder.session(env=stuck, ranks=12, machines=12)
     hold_up_a_write(job, gate)
     job.tell("")
     job.await_lines("passed", job.ranks)
     for number in (signal.SIGSTOP, signal.SIGKILL):
-        job.signal(number, [-job.groups[(first + i) % 12] for i in range(3)])
+        job.signal(number, [-job.groups[machine] for machine in lost])
     gate.unlink()
     result = job.finish()
     assert folder.steps() == {"a": 2}

@@ -85,5 +85,72 @@ TEST(CheckpointCensus, ASaveAfterALostListWaitsForTheOldHolders) {
   EXPECT_GT(tried, 20);
 }
 
+// A rank of machine 0 saves, so the second copy is on machine 6.
+TEST(CheckpointCensus, TrustsALoneCopyUnlessASaveHasPassedItOver) {
+  int tried = 0;
+  for (int seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 1, {900});
+    std::set<MachineId> lost = listers_of(story);
+    if (lost.contains(6)) continue;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    const bool is_passed_over = seed % 2 == 0;
+    story.silence(6, true);
+    ASSERT_TRUE(!is_passed_over || story.finish(story.save(2)) == Outcome::kDone);
+    for (MachineId id = 0; id < kMachines; ++id) {
+      if (id != 6 && (story.memory(id) > 0 || seed % 4 == 0)) lost.insert(id);
+    }
+    for (const MachineId machine : lost) story.crash(machine);
+    story.silence(6, false);
+    ASSERT_EQ(story.settled_step(), is_passed_over ? Story::kMissing : 1);
+    ++tried;
+  }
+  EXPECT_GT(tried, 100);
+}
+
+// The holders are silent from before the drop until its registrar and all of a later list are gone.
+TEST(CheckpointCensus, ADropWhoseRankDiedLeavesNoWitness) {
+  int tried = 0;
+  for (int seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 1, {900});
+    const auto lists = [all = listers_of(story)](MachineId id) { return all.contains(id); };
+    if (lists(0) || lists(6)) continue;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    for (const MachineId holder : {0, 6}) story.silence(holder, true);
+    story.finish(story.drop(1));
+    story.kill(1);
+    story.run();
+    story.crash(story.registrar(0));
+    const bool is_replaced = story.finish(story.save(2, 2)) == Outcome::kDone;
+    for (MachineId id = 0; id < kMachines; ++id) {
+      if (id % 6 != 0) story.crash(id);
+    }
+    for (const MachineId holder : {0, 6}) story.silence(holder, false);
+    ASSERT_TRUE(story.settled_step() == Story::kMissing || !is_replaced);
+    ++tried;
+  }
+  EXPECT_GT(tried, 50);
+}
+
+TEST(CheckpointCensus, MissesAnUnwrittenSaveThatLeftNoCopyAndNoList) {
+  for (int seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    disk::ModelFiles folder;
+    Story story(seed, kMachines, 1, {900}, &folder);
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    const bool is_written = seed % 2 == 0;
+    ASSERT_TRUE(!is_written || story.finish(story.sync(0)) == Outcome::kDone);
+    std::set<MachineId> lost = listers_of(story);
+    lost.insert({0, 6});
+    for (const MachineId machine : lost) story.crash(machine);
+    story.run();
+    story.close();
+    story.run();
+    ASSERT_TRUE(story.close());
+    ASSERT_EQ(story.has_given_up(), !is_written);
+  }
+}
+
 }  // namespace
 }  // namespace tidelock::protocol::checkpoint

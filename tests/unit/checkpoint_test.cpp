@@ -283,7 +283,7 @@ TEST(CheckpointStores, DropOnlyOnce) {
     const Rank saver = story.registrar(4);
     ASSERT_EQ(story.finish(story.save(1, saver)), Outcome::kDone);
     const ModelCall& drop = story.drop(dropper);
-    story.run(seed % 15);
+    story.run(seed % 30);
     story.silence(dropper, true);
     if (story.finish(story.restore(saver)) != Outcome::kMissing) continue;
     if (story.finish(story.save(2, saver)) != Outcome::kDone) continue;

@@ -192,7 +192,26 @@ void Cataloguer::start_batch() {
     batch->spent.insert(pack);
     return true;
   });
-  post_.disk->run(post_.host, [this, books = books_, batch] {
+  run(batch);
+}
+
+void Cataloguer::tick() {
+  if (held_back_ && post_.host.is_settled(question_)) run(std::exchange(held_back_, nullptr));
+}
+
+void Cataloguer::run(const std::shared_ptr<Batch>& batch) {
+  post_.disk->run(post_.host, [this, books = books_, batch]() -> std::function<void()> {
+    // If this machine is still a member afterwards, any successor will find the new one.
+    if (books->writer.lacks_subfolder()) {
+      batch->attempt([&] { books->writer.make_subfolder(); });
+      if (!books->writer.lacks_subfolder()) {
+        return [this, batch] {
+          held_back_ = batch;
+          question_ = post_.host.question_membership();
+          tick();
+        };
+      }
+    }
     books->serve(*batch);
     books->sweep(*batch);
     return [this, batch] { finish(*batch); };

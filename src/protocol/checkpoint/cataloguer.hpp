@@ -14,6 +14,8 @@ class Cataloguer {
 
   void receive(const Name& name, const Request& request);
   void receive(const Name& name, const Part& part);
+  bool wants_tick() const { return held_back_ != nullptr; }
+  void tick();
 
  private:
   // A request, or a save whose parts have all come. The commit makes it the reply.
@@ -34,6 +36,7 @@ class Cataloguer {
 
   bool supersedes(const Name& name, Serial serial);
   void start_batch();
+  void run(const std::shared_ptr<Batch>& batch);
   void finish(const Batch& batch);
   void reply(const Item& item, bool is_known);
 
@@ -44,8 +47,10 @@ class Cataloguer {
   std::map<disk::PackId, std::uint64_t> unheard_parts_;
   std::vector<Item> waiting_;
   bool busy_ = false;
-  bool is_batch_due_ = false;  // after the one that it is busy with
-  std::string trouble_;        // that was told last
+  bool is_batch_due_ = false;         // after the one that it is busy with
+  std::string trouble_;               // that was told last
+  std::shared_ptr<Batch> held_back_;  // until that question of its membership is settled
+  std::uint64_t question_ = 0;
 };
 
 }  // namespace tidelock::protocol::checkpoint

@@ -5,7 +5,8 @@
 // - It has a witness: a segment whose holders are all there, and sure of it. No save or drop is
 //   committed while the last save has a witness.
 // - Each segment has a holder that is sure of it, and no recorder has a Notice against it, or can
-//   have had one. No living holder's copy leaves the list until it is in doubt, or that is recorded.
+//   have had one. No living holder's copy leaves the list until it is in doubt, or that is
+//   recorded.
 #include "protocol/checkpoint/registrar.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -74,8 +75,8 @@ void Registrar::cast_doubt() {
 // Before `next_` is committed. Returns whether that must wait.
 bool Registrar::doubt_the_rest() {
   std::erase_if(sure_, [&](const Holder& each) {
-    return post_.failed(each.first) ||
-           (phase_ == Phase::kRepairing && next_.segments[each.second].copy_at(each.first) != nullptr);
+    return post_.failed(each.first) || (phase_ == Phase::kRepairing &&
+                                        next_.segments[each.second].copy_at(each.first) != nullptr);
   });
   if (sure_.empty()) return false;
   for (const auto& [store, segment] : sure_) {

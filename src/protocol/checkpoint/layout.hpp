@@ -83,7 +83,8 @@ class Layout {
   Turnover turnover() const;
   // Whether some recorder is left of every majority that there has been since then.
   bool has_every_record_since(Turnover then) const;
-  // Whether an unwritten save may have gone with these, the last machines to fail, and left no trace.
+  // Whether an unwritten save may have gone with these, the last machines to fail, and left no
+  // trace.
   bool may_have_known_alone(const std::vector<MachineId>& lost) const;
 
   // How well `second` suits as the holder of a segment's other copy. Zero if it cannot be.

@@ -40,7 +40,8 @@ void Registrar::receive(StoreId from, const Noticed& noticed) {
     recording_->confirmed += recording_->lacking.erase(from);
 }
 
-// It also waits for the rest of those that are prompt, since a job can outlive most of its machines.
+// It also waits for the rest of those that are prompt, since a job can outlive most of its
+// machines.
 bool Registrar::finish_recording() {
   if (!recording_) return true;
   auto& [serial, since, lacking, confirmed] = *recording_;

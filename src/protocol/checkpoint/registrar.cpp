@@ -141,8 +141,7 @@ void Registrar::receive(StoreId from, const Answer& answer) {
       phase_ == Phase::kSaving && order.verb == Order::Verb::kDoubt && order.is_optional == 0;
   for (const Copy& copy : list_.segments[answer.segment].copies) {
     const Holder holder{copy.store, answer.segment};
-    if (ends_witness ? copy.serial != 0 : can_restore_without(holder))
-      awaited_.erase(holder);
+    if (ends_witness ? copy.serial != 0 : can_restore_without(holder)) awaited_.erase(holder);
   }
 }
 
@@ -296,7 +295,8 @@ void Registrar::receive(StoreId from, const Replicated& replicated) {
 
 bool Registrar::unneeded() const {
   return !has_list() && incoming_.empty() && calls_.empty() && phase_ == Phase::kIdle &&
-         behind_.empty() && awaited_.empty() && unsettled_.empty() && !asked_ && surplus_.empty() && told_.empty();
+         behind_.empty() && awaited_.empty() && unsettled_.empty() && !asked_ && surplus_.empty() &&
+         told_.empty();
 }
 
 bool Registrar::may_leave() const {

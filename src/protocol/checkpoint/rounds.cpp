@@ -161,8 +161,9 @@ void Registrar::order(StoreId store, Order order, Bytes tail) {
   order.keep = listed(store, order.segment);
   if (order.keep != 0) {
     const Copy& other = list_.segments[order.segment].other_than(store);
-    order.listing = {list_.edition,         list_.save,   list_.step,
-                     list_.segments.size(), other.serial, other.store, post_.layout.turnover()};
+    order.listing = {list_.edition,          list_.save,   list_.step,
+                     list_.segments.size(),  other.serial, other.store,
+                     post_.layout.turnover()};
   }
   order.reach = reach_.position;
   order.unwritten = awaited_by(store, order);

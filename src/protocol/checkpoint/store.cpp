@@ -45,11 +45,12 @@ void CheckpointStore::receive(StoreId from, Bytes body) {
 void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes body) {
   const Name& name = envelope.name;
   const auto to_copies = [&](const auto& note, Bytes) { copies_.receive(from, name, note); };
-  on<Order>(envelope, body,
-            [&](const Order& order, Bytes tail) {
- if (order.verb == Order::Verb::kReport) notices_.report(from, name);
- copies_.receive(from, name, order, tail); });
-  on<Notice>(envelope, body, [&](const Notice& notice, Bytes) { notices_.receive(from, name, notice); });
+  on<Order>(envelope, body, [&](const Order& order, Bytes tail) {
+    if (order.verb == Order::Verb::kReport) notices_.report(from, name);
+    copies_.receive(from, name, order, tail);
+  });
+  on<Notice>(envelope, body,
+             [&](const Notice& notice, Bytes) { notices_.receive(from, name, notice); });
   on<Pull>(envelope, body, to_copies);
   on<Credit>(envelope, body, to_copies);
   on<Written>(envelope, body, to_copies);
@@ -116,6 +117,7 @@ void CheckpointStore::spread_news() {
 }
 
 void CheckpointStore::tick() {
+  if (cataloguer_ && !expelled()) cataloguer_->tick();
   if (!std::exchange(review_due_, false) || expelled()) return;
   for (auto next = registrars_.begin(); next != registrars_.end();) advance(next++);
 }

@@ -2,8 +2,8 @@
 // lasts as long as the machine does. Stores share nothing, so a machine's can all run at once.
 //
 // A store has four roles. Calls speaks for the rank in that slot, Copies holds copies of anybody's
-// segments, a Registrar keeps the list of a name, and Notices what must outlast that. One store of a job that has a checkpoint
-// folder is also its Cataloguer.
+// segments, a Registrar keeps the list of a name, and Notices what must outlast that. One store of
+// a job that has a checkpoint folder is also its Cataloguer.
 #pragma once
 
 #include "protocol/checkpoint/cataloguer.hpp"
@@ -35,7 +35,7 @@ class CheckpointStore {
   bool is_moving_lists() const { return !moving_.empty() && !expelled(); }
   // Its machine is draining, and no checkpoint would be less safe without this store.
   bool is_drained() const;
-  bool wants_tick() const { return review_due_; }
+  bool wants_tick() const { return review_due_ || (cataloguer_ && cataloguer_->wants_tick()); }
   void tick();
 
   // Only work() compares, sends, merges and frees copies, and about `allowance` of that each time.

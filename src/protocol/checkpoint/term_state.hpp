@@ -98,7 +98,7 @@ class TermState {
 
   bool has_had_census_ = false;
   std::map<Holder, Holding> found_;  // for it
-  Serial doubted_ = 0;  // likewise: see Notice
+  Serial doubted_ = 0;               // likewise: see Notice
 
   std::optional<Time> review_at_;  // of how many copies are left
   std::uint64_t repairs_ = 0;

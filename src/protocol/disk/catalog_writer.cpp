@@ -59,14 +59,24 @@ void CatalogWriter::remove_subfolder(Tenure tenure) {
   }
 }
 
+bool CatalogWriter::lacks_subfolder() try {
+  if (!catalog_ || std::ranges::count(files_.list(), name_of(tenure_)) != 0) return false;
+  earlier_tenures();
+  return true;
+} catch (const FileError&) {
+  return false;
+}
+
+void CatalogWriter::make_subfolder() try {
+  files_.make_folder(name_of(tenure_));
+} catch (const FileError& error) {
+  if (error.code() != EEXIST) throw;
+}
+
 void CatalogWriter::open() {
   if (catalog_) return;
   earlier_tenures();
-  try {
-    files_.make_folder(name_of(tenure_));
-  } catch (const FileError& error) {
-    if (error.code() != EEXIST) throw;
-  }
+  make_subfolder();
   // Of two that open at once, one sees the other, since each has made its subfolder before it
   // looks.
   const std::vector<Tenure> earlier = earlier_tenures();

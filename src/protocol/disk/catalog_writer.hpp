@@ -30,6 +30,12 @@ class CatalogWriter {
 
   // Takes the folder over, unless it has. A new one gets its first catalog. Throws FileError.
   void open();
+  // Whether somebody else than a later tenure has removed the subfolder, as far as the folder
+  // shows.
+  bool lacks_subfolder();
+  // A later tenure's may have been removed too. So after remaking it, commit nothing until it is
+  // known by other means that there was none.
+  void make_subfolder();
   // Once this returns, the catalog with these changes survives a power cut and the loss of any one
   // file. After a FileError the folder has all of them or none, and catalog() has none.
   void commit(const std::vector<Change>& changes);

@@ -1,13 +1,15 @@
 #!/bin/bash
 # Machines crash together, among them all that keep the list of a checkpoint's copies.
 #   (default)  Both copies survive, so a restore must give the checkpoint.
-#   second     Only the second copy survives, and the same should hold.
-#   unwritten  No copy survives, and the save has not reached the slow disk. The job should not exit with 0.
+#   half       Only the second copy survives, with half of the machines, and the same must hold.
+#   second     Only the second copy's machine survives. It cannot know whether a later save has passed it over.
+#   unwritten  No copy survives, and the save has not reached the slow disk. The job must not exit with 0.
 how=$2; set -- "$1"
 . "$(dirname "$0")/../lib/common.sh"
 "$BIN/mpicc" -O1 "$HERE/lost_listers.c" -o program && cc -shared -fPIC "$HERE/slow_disk.c" -o slow.so || exit 2
 case $how in
   second) expect restored=7 "$(job -n 8 --machines 8 ./program 4 0)" ;;
+  half) expect restored=7 "$(job -n 8 --machines 8 ./program 4 0257)" ;;
   unwritten)
     SLOW_WHILE=$WORK LD_PRELOAD=$WORK/slow.so job -n 8 --machines 8 --checkpoint-dir saves ./program 1 0
     expect 1 $? ;;
