@@ -98,6 +98,7 @@ class FolderLock {
  private:
   ByteSpan byte_{};
   std::optional<Storage> folder_;
+  std::optional<HiddenLock> hidden_;
   std::optional<Error> failure_;
   std::optional<Guard> guard_;
 };
