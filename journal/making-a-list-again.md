@@ -15,12 +15,11 @@ The holders already report to a new registrar unasked, but a restore can overtak
 
 ## What cannot be mended so
 
-- **Only second copies survive.** A save does not wait for a silent second holder. That holder then has the same state whether or not a later save has completed on machines that are now gone. Giving its copy could be a wrong answer, so the checkpoint stays lost.
-- **An unwritten save goes with all its copies and lists.** No survivor has heard of it, so the job's status cannot tell of it. Only a record on every machine that may survive would do, and a save would then wait for each silent one.
+- **Only second copies survive,** or **an unwritten save goes with all its copies and lists.** These need [recorders](recorders.md).
 - **A save is under way.** Its holders cannot tell whether it was committed. Finishing it from their drafts was not tried.
 
 ## A wrong guess
 
 At first a save took no census, since it needs nothing of the last one. But it must put the last one's holders in doubt, and without a list it did not know them. That hole was known by reasoning and thought too remote, until a tester (a model) [got a wrong answer from it](bugs/stale_witness.md). Now every call takes the census.
 
-One hole is still known by reasoning. A drop whose rank died has not put silent holders in doubt. It needs both holders of a segment to stay silent from one registrar's loss until the loss of a whole later list.
+A [drop whose rank died](bugs/drop_leaves_witness.md) had the same hole.

@@ -21,4 +21,4 @@ Where files take no attributes, a writer refuses a file that has a second name o
 
 **The old test failed for another reason.** Its script gave the scene's name to `mpiexec` as the program. With that mended, it still failed without the fix.
 
-**Tests.** `files/lustre_late_change`, with `elsewhere` and `moved`.
+**Tests.** `files/lustre_late_change`, with `elsewhere` and `moved`. With `unmarked`, files take no attributes, and it is expected to fail. The next holder then shares only the inode with the paused writer, and the program's lock has left that writer no byte of it to lock.

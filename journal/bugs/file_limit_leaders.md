@@ -6,12 +6,12 @@
 
 **Cause.** The [list of freed room](file_limit_reuse.md) is private to the rank that reserved it.
 
-**Fix.** If rank 0 finds no room, the first of the window's ranks that has enough lends it, and gets it back. Borrowing before that was tried, and cut up room that larger windows needed.
+A tester (a model) showed that a plain ensemble meets it too: with 1 GiB, 30 of 40 members were done that each made and freed a window of 16 MiB.
 
-**What remains.** Room that a process outside the window holds, or a dead one, is out of reach, and so is a stretch that two ranks hold in parts. A list in the machine's shared page would have to stay whole when a rank dies while changing it.
+**Fix.** The machine's ranks share one list. Each stretch is one atomic word, so nobody waits for a stopped rank, and a dead one loses only what it had in hand.
 
-A tester (a model) showed that this takes only a plain ensemble: with 1 GiB, 30 of 40 members were done that each made and freed a window of 16 MiB. `windows/members_freed_windows` is expected to fail. The engine could keep the list, since it now hears of each block; that was not tried.
+**A first fix** let another rank of the window lend its room. Room that a process outside the window held, or a dead one, stayed out of reach. Lending has been deleted.
 
-**Cost.** Two more collectives, only where the call would have failed.
+**Cost.** Only under such a limit: each allocation reads the list's 64 KiB. It was not timed.
 
-**Test.** `cases/epochs/file_limit_leaders`.
+**Tests.** `windows/file_limit_leaders` and `windows/members_freed_windows`.

@@ -6,8 +6,8 @@
 
 **Cause.** The next registrar could not tell whether those copies were of the last save, and freed them.
 
-**Fix.** It [makes the list again](../making-a-list-again.md). Still open: the checkpoint is lost if no segment keeps both its holders, or a save of it is under way. And if every copy of an unwritten save goes with the list, the job can exit with 0.
+**Fix.** It [makes the list again](../making-a-list-again.md). [Recorders](../recorders.md) let it trust a lone copy, and keep a vanished unwritten save from giving status 0. Still open: the checkpoint is lost if a save of it is under way.
 
 **Cost.** Orders have 48 more bytes. A save by other ranks than the last sends two more orders for each old segment. Once a name's first three registrars have failed, a restore, sync or drop that finds no list asks every store, and waits for silent ones.
 
-**Test.** `checkpoints/lost_listers` and `CheckpointCensus`. With `second` and `unwritten`, that case is expected to fail.
+**Test.** `checkpoints/lost_listers` and `CheckpointCensus`. With `second`, where one machine of eight is left, that case shows a limit.

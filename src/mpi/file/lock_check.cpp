@@ -153,7 +153,7 @@ Confirmation::Confirmation() : asked_(std::make_unique<Asked>()) {
   port::poll();
   rma::windows.for_each([&](MPI_Win handle, rma::Window& window) {
     if (!window.keeps_writers_out()) return;
-    asked_->questions.push_back({rma::windows.share(handle), window.intent->ask()});
+    asked_->questions.push_back({rma::windows.share(handle), window.intent->ask(true)});
   });
   each_lock([&](rma::Access& access, Hold hold) {
     // A lock that another thread is waiting for guards nothing yet.

@@ -77,9 +77,12 @@ void Intent::await_grant(const std::function<bool()>& is_in_vain) const {
                    [] { return port::Awaited{port::Activity::kLock}; });
 }
 
-std::uint32_t Intent::ask() {
+std::uint32_t Intent::ask(bool is_for_file) {
   port::tell_engine(
-      wire::IntentRecord{.window = window_, .number = ++asked_, .step = Step::kQuestion});
+      wire::IntentRecord{.window = window_,
+                         .number = ++asked_,
+                         .step = Step::kQuestion,
+                         .intent = is_for_file ? wire::Intent::kAll : wire::Intent::kNone});
   return asked_;
 }
 

@@ -39,7 +39,8 @@ class Intent {
   bool is_overtaken() const { return user_.is_overtaken(); }
   bool has_stopped_waiting() const { return user_.has_stopped_waiting(); }
   // Asks the arbiter. Once the question is answered, is_overtaken() is up to date.
-  std::uint32_t ask();
+  // A question for a file must also allow for an arbiter that was frozen together with this rank.
+  std::uint32_t ask(bool is_for_file = false);
   bool is_settled(std::uint32_t question) const { return is_reached(settled_, question); }
   bool is_answered(std::uint32_t question) const { return is_reached(answered_, question); }
 

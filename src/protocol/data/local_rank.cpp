@@ -23,6 +23,11 @@ bool LocalRank::has_room(Rank origin, std::uint64_t& place) {
 
 bool LocalRank::leased(Rank origin) { return support.leases.leased(*turn, origin, rank); }
 
+Time LocalRank::time_frozen() {
+  const auto moment = support.context.clock.now();
+  return moment.real - moment.running;
+}
+
 Time LocalRank::lease_time() {
   return support.context.lease_clock.read(turn->now = support.context.clock.now());
 }

@@ -32,6 +32,7 @@ struct LocalRank final : Server::Host {
     return is_local(origin) && support.context.host.outbox(origin).is_dying();
   }
   Time lease_time() override;
+  Time time_frozen() override;
   Time wanted_at(Rank origin, Time needed) override;
   void depend_on(Rank origin) override;
   void lock_event(const LockEvent& event) override;

@@ -31,6 +31,8 @@ class Host {
   // Null if the rank has no such slot.
   virtual wire::IntentSlot* intent_slot(std::size_t /*index*/) { return nullptr; }
   virtual Time lease_time() { return {}; }
+  // Grows by the length of each freeze of this machine.
+  virtual Time time_frozen() { return {}; }
   // Null if no rank uses a gate.
   virtual LocalWriters* local_writers() { return nullptr; }
 

@@ -1,6 +1,7 @@
 #include "protocol/intent/keeper.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "protocol/timing.hpp"
@@ -35,6 +36,10 @@ void Keeper::hear(Rank source, const wire::IntentRecord& record) {
   if (self_.ranks.empty()) return;
   if (record.step == Step::kQuestion) {
     question_ = record.number;
+    if (const Time frozen = self_.host.time_frozen();
+        record.intent == Intent::kAll && frozen - frozen_ >= timing::kHarmless) {
+      asks_all_ = frozen;
+    }
     send_ping();
   } else if (record.step != Step::kLook) {
     hear_peer(source, record);
@@ -79,8 +84,7 @@ void Keeper::hear_peer(Rank source, const wire::IntentRecord& record) {
       }
       break;
     case Step::kPong:
-      if (question_ == record.number) question_.reset();
-      tell_rank(News::kAnswer, record.number);
+      hear_pong(source, record.number);
       break;
     default:
       break;
@@ -138,8 +142,9 @@ void Keeper::judge_link() {
 }
 
 void Keeper::follow_question() {
-  const bool is_lost = !self_.is_live(pinged_);
-  is_lost || self_.host.is_outnumbered() ? send_ping() : depend_on(pinged_);
+  const auto is_live = [&](Rank member) { return self_.is_live(member); };
+  if (!std::ranges::all_of(pinged_, is_live) || self_.host.is_outnumbered()) return send_ping();
+  for (const Rank member : pinged_) depend_on(member);
 }
 
 void Keeper::depend_on(Rank member) const {
@@ -239,17 +244,39 @@ void Keeper::send_status() {
 }
 
 // The answer follows any kOvertake that the arbiter had sent by then. An arbiter on this machine
-// sends none, but may have been replaced unawares, which any member elsewhere would know.
+// sends none, but may have been replaced unawares, which any member elsewhere would know. After a
+// freeze, any machine may have slept through that too, so a question for a file goes to them all.
 void Keeper::send_ping() {
   Host& host = self_.host;
   if (host.is_outnumbered()) {
     return tell_rank(News::kNoAnswer, *std::exchange(question_, std::nullopt));
   }
-  pinged_ = self_.arbiter();
-  if (self_.is_live(pinged_) && host.is_local(pinged_))
-    pinged_ = self_.successor().value_or(pinged_);
+  const Rank arbiter = self_.arbiter();
+  const bool is_here = self_.is_live(arbiter) && host.is_local(arbiter);
+  pinged_ = {is_here ? self_.successor().value_or(arbiter) : arbiter};
+  if (asks_all_) {
+    std::set<MachineId> asked{host.machine_of(self_.rank)};
+    if (self_.is_live(pinged_[0])) asked.insert(host.machine_of(pinged_[0]));
+    for (const Rank member : self_.ranks) {
+      if (self_.is_live(member) && asked.insert(host.machine_of(member)).second)
+        pinged_.push_back(member);
+    }
+  }
   asked_at_ = self_.now;
-  self_.send(pinged_, {.number = *question_, .step = Step::kPing});
+  for (const Rank member : pinged_) {
+    const Intent mark = member == pinged_[0] ? Intent::kNone : Intent::kAll;  // as no arbiter
+    self_.send(member, {.number = *question_, .step = Step::kPing, .intent = mark});
+  }
+}
+
+void Keeper::hear_pong(Rank source, std::uint32_t number) {
+  if (question_ == number) {
+    std::erase(pinged_, source);
+    if (asks_all_ && !pinged_.empty()) return;
+    frozen_ = std::exchange(asks_all_, std::nullopt).value_or(frozen_);
+    question_.reset();
+  }
+  if (!asks_all_) tell_rank(News::kAnswer, number);
 }
 
 void Keeper::tell_rank(News of, std::uint32_t number) {

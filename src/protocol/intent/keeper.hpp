@@ -47,6 +47,7 @@ class Keeper {
   void publish();
   void send_status();
   void send_ping();
+  void hear_pong(Rank source, std::uint32_t number);
   void depend_on(Rank member) const;
   void tell_rank(wire::IntentNews::Of of, std::uint32_t number = 0);
 
@@ -64,8 +65,10 @@ class Keeper {
 
   wire::Intent wanted_ = wire::Intent::kNone;
   std::uint32_t requests_ = 0;
-  std::optional<std::uint32_t> question_;  // the rank's latest, until it is answered
-  Rank pinged_ = 0;
+  std::optional<std::uint32_t> question_;   // the rank's latest, until it is answered
+  std::vector<Rank> pinged_;                // and yet to answer
+  Time frozen_ = self_.host.time_frozen();  // before every machine was last asked
+  std::optional<Time> asks_all_;            // since it had been frozen for so long
   Time asked_at_{};
   bool owes_status_ = false;
   bool has_warned_ = false;  // the arbiter's successor

@@ -38,6 +38,8 @@ void Keepers::answer_without_window(const wire::Header& header,
   Member self = member_for(header.destination, record);
   if (record.step == Step::kRecall) {
     self.send(header.source, {.step = Step::kStatus});
+  } else if (record.step == Step::kPing && record.intent == wire::Intent::kAll) {
+    self.send(header.source, {.number = record.number, .step = Step::kPong});
   } else if (record.step == Step::kPing || record.wanted != wire::Intent::kNone) {
     ++self.term;
     self.send(header.source, {.step = Step::kTerm});

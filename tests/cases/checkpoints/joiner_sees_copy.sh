@@ -17,9 +17,9 @@ for h in 1 2; do share "$h" saves --hostfile first_hosts -n 2 --checkpoint-dir "
 await 'sync a ok' log.1 || { cat log.*; exit 2; }
 cp -a saves copy
 share 3 copy --join 10.99.0.1 &
-await 'does not share\|joined the job' log.1 log.3
+await 'does not share\|joined the job' log.3
 share 4 saves --join 10.99.0.1 &
-await '10.99.0.4.* joined the job' log.1 && grep -q 'does not share the checkpoint folder' log.3 && ok=1 || ok=0
+await 'joined the job' log.4 && grep -q 'does not share the checkpoint folder' log.3 && ok=1 || ok=0
 touch go; wait
 [ $ok = 1 ] || tail log.*
 echo "RESULT name=joiner_sees_copy ok=$ok"
