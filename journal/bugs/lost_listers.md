@@ -10,4 +10,4 @@
 
 **Cost.** Orders have 48 more bytes. A save by other ranks than the last sends two more orders for each old segment. Once a name's first three registrars have failed, a restore, sync or drop that finds no list asks every store, and waits for silent ones.
 
-**Test.** `checkpoints/lost_listers` and `CheckpointCensus`. With `second`, where one machine of eight is left, that case shows a limit.
+**Test.** `checkpoints/lost_listers` and `CheckpointCensus`. With `second`, where one machine of eight is left, that case shows a limit. With `saving` it is expected to fail.

@@ -1,6 +1,7 @@
-/* Run by lost_listers.sh, on eight machines. usage: PROGRAM SAVER SURVIVORS
+/* Run by lost_listers.sh, on eight machines. usage: PROGRAM SAVER SURVIVORS [LISTER]
  * That rank saves, and at once crashes every machine whose digit is not among SURVIVORS. Rank 0
- * then restores. Neither its machine nor that of rank 4 keeps the list of this name. */
+ * then restores. Neither its machine nor that of rank 4 keeps the list of this name.
+ * With a LISTER, that machine is frozen to hold up a second save, in which the saver dies. */
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -20,17 +21,30 @@ int main(int argc, char** argv) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Win_allocate(sizeof *state, 1, MPI_INFO_NULL, MPI_COMM_SELF, &state, &win);
+  MPI_Gather(&own, 1, MPI_INT, groups, 1, MPI_INT, 0, MPI_COMM_WORLD);
   MPI_Gather(&own, 1, MPI_INT, groups, 1, MPI_INT, saver, MPI_COMM_WORLD);
   if (rank == saver) {
     *state = 42;
     MPIX_Win_checkpoint(win, "c", 7);
     MPIX_Win_restore(win, "c", &step); /* so both holders know that the save is over */
+    if (argc > 3) {
+      MPI_Request request;
+      kill(-groups[atoi(argv[3])], SIGSTOP);
+      MPIX_Win_icheckpoint(win, "c", 7, &request);
+      sleep(5); /* nothing tells a rank how far a save has come */
+    }
     for (int i = 0; i < MACHINES; i++)
       if (i != rank && !strchr(argv[2], '0' + i)) kill(-groups[i], SIGSTOP);
+    if (argc > 3) raise(SIGKILL);
     for (int turn = 1; turn <= MACHINES; turn++) { /* its own comes last */
       int i = (rank + turn) % MACHINES;
       if (!strchr(argv[2], '0' + i)) kill(-groups[i], SIGKILL);
     }
+  }
+  if (rank == 0 && argc > 3) {
+    MPI_Recv(NULL, 0, MPI_INT, saver, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    for (int i = 1; i < MACHINES; i++)
+      if (!strchr(argv[2], '0' + i)) kill(-groups[i], SIGKILL);
   }
   if (rank == 0) {
     for (int i = 1; i < MACHINES; i++) /* each fails at that crash */
