@@ -8,7 +8,7 @@
 scenes=("${options[@]}") options=()
 ((${#scenes[@]})) || scenes=(within_endless_ofd within_endless_let_go{,_no_descriptor})
 lustre=(env LD_PRELOAD="$PWD/lustre.so" MOUNTED_WITH=flock)
-[[ ${scenes[0]} == *unmarked* ]] && lustre+=(NO_USER_XATTR=1)
+[[ ${scenes[0]} == *unmarked* ]] && lustre+=(NO_USER_XATTR=1) scenes+=("${scenes[0]}_again")
 LIMIT=30 job -n 4 --machines 4 --hold-limit 1 "${lustre[@]}" ./model "${scenes[@]}" < /dev/null > out
 ordered="$? $(find . -name '.lock-*' | wc -l)"
 touch field && mkdir "$(printf .lock-%x "$(stat -c %i field)")"
