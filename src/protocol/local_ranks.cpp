@@ -166,9 +166,10 @@ void Machine::rank_stopped(Rank rank) {
 void Machine::rank_continued(Rank rank) {
   LocalRank& continued = local(rank);
   continued.stopped_since.reset();
-  announce_pause(continued, false);
+  // Targets first, so that whatever the rank sends after the news finds it running there.
   if (std::exchange(continued.paused, false))
     data_.origins().tell_targets(turn_, rank, Condition::kRunning);
+  announce_pause(continued, false);
 }
 
 void Machine::rank_ended(Rank rank, int wait_status) {
@@ -265,6 +266,22 @@ void Machine::follow_last_writes() {
     first.awaits_writes = false;
     announce_progress(first);
   });
+}
+
+void Machine::hold_end() {
+  LocalWorld& first = worlds_.at(kFirstWorld);
+  if (!std::exchange(first.progress.holds_output, true)) announce_progress(first);
+}
+
+void Machine::release_end() {
+  LocalWorld& first = worlds_.at(kFirstWorld);
+  if (std::exchange(first.progress.holds_output, false)) announce_progress(first);
+}
+
+void Machine::note_lost_output() {
+  LocalWorld& first = worlds_.at(kFirstWorld);
+  if (first.progress.exit_code == 0) first.progress.exit_code = LocalProgress::kOutputLost;
+  announce_progress(first);
 }
 
 bool Machine::has_unannounced_ends(const LocalWorld& world) const {
