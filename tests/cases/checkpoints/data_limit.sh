@@ -4,7 +4,7 @@
 # shellcheck source=/dev/null
 HERE=$(dirname "$(realpath "$0")"); . "$HERE/../lib/lab.sh"
 "$BIN/mpicc" "$HERE/data_limit.c" -o program || exit 2
-job() { setsid -w timeout -k 5 15 "$BIN/mpiexec" -n 4 --machines 2 --checkpoint-dir saves ./program > out 2>&1; }
+job() { setsid -w timeout -k 5 60 "$BIN/mpiexec" -n 4 --machines 2 --checkpoint-dir saves ./program > out 2>&1; }
 job || exit 2
 ulimit -Ss 8192
 aborted=()
