@@ -43,12 +43,18 @@ Processors home_among(const std::vector<Processors>& slots) {
   return all.size() > slots.size() || slots.empty() ? all : slots.back();
 }
 
+bool returns_errors(const RankSpec& spec) {
+  return std::ranges::count(spec.executable->environment,
+                            "TIDELOCK_INITIAL_ERRHANDLER=mpi_errors_return") > 0;
+}
+
 class MachineSupervisor final : public engine::Supervisor {
  public:
   MachineSupervisor(Plan& plan, MachineParts& parts)
       : plan_(plan),
         self_(parts.self),
         lifeline_(parts.lifeline.get()),
+        has_initial_handler_(std::ranges::any_of(parts.ranks, returns_errors)),
         agent_(poller_, std::move(parts.agent),
                {[this](const auto& type, const auto& message) { on_order(type, message); }}),
         home_(plan.stand_ins ? home_among(slot_processors(plan, parts)) : Processors{}),
@@ -58,7 +64,7 @@ class MachineSupervisor final : public engine::Supervisor {
                if (attempts_) attempts_->rank_moved(rank, pid);
                agent_.send("process", {{"rank", rank}, {"pid", pid}});
                tell_of_children();
-               if (pid == 0) hold_end();
+               if (pid == 0) hold_end(rank);
              },
              [this](Rank rank, Halt halt, Time lasted) { events_.rank_halted(rank, halt, lasted); },
              [this](Rank rank, const std::string& why) { cannot_start(rank, why); },
@@ -83,7 +89,10 @@ class MachineSupervisor final : public engine::Supervisor {
     if (attempts_) attempts_->start(engine, lifeline_);
   }
 
-  void start_ranks() override { ranks_.start(lifeline_); }
+  void start_ranks() override {
+    if (has_initial_handler_) engine_->note_initial_handler();
+    ranks_.start(lifeline_);
+  }
 
   void tick() override {
     const Time now = read_clock();
@@ -253,10 +262,10 @@ class MachineSupervisor final : public engine::Supervisor {
   }
 
   // A launcher on this host cannot be cut from it, and an ensemble's output is in its folder.
-  void hold_end() {
+  void hold_end(Rank rank) {
     if (plan_.hosts[self_].local || attempts_) return;
     engine_->hold_end();
-    agent_.send("end_held", {{"hold", ++holds_}});
+    agent_.send("end_held", {{"hold", ++holds_}, {"finalized", engine_->rank_finalized(rank)}});
   }
 
   void tell_of_children() {
@@ -274,6 +283,7 @@ class MachineSupervisor final : public engine::Supervisor {
   Plan& plan_;
   MachineId self_;
   int lifeline_;
+  bool has_initial_handler_;
   bool has_children_ = false;
   std::uint64_t holds_ = 0;
   engine::Poller poller_;  // for the channels, which outlive the engine
