@@ -28,7 +28,7 @@ class Ensemble {
     const Birth how = birth();
     if (how == Birth::kSubstitute) {
       if (team_.start_as_substitute()) work();
-      if (!team_.has_parted_whole()) end_as_lost();
+      if (!team_.has_parted_whole() && !has_finished(round_.terms.start_date)) end_as_lost();
       return 0;
     }
     if (how == Birth::kLaunched) {
@@ -43,7 +43,7 @@ class Ensemble {
     assemble();
     for (bool starts_clock = how == Birth::kLaunched;; starts_clock = false) {
       play_round(starts_clock);
-      if (round_.members.empty()) return report_.passed() ? 0 : 1;
+      if (round_.members.empty()) return finish();
       if (round_.terms.is_stopped) return kUnfinished;
       if (has_work_for_recruits() && start_recruits(round_.terms.full_size, team_.substitutes())) {
         enrol(false);
@@ -53,6 +53,13 @@ class Ensemble {
   }
 
  private:
+  int finish() {
+    const bool any_lost = std::ssize(members_of(survivors())) < world_size();
+    if (any_lost && round_.terms.keeps_whole && options_.spares == 0 && is_first_survivor())
+      record_finish(round_.terms.start_date);
+    return report_.passed() ? 0 : 1;
+  }
+
   void plan_round(bool is_first) {
     round_.terms = {.start_date = date(),
                     .deadline = options_.seconds,

@@ -8,8 +8,8 @@
 
 **Fix.** The group first agrees on whether it has a regular, and asks for no rank if not.
 
-**Still open.** A substitute that is paused until the regulars have finalized gives the same status. It cannot tell that they finished. They could say so in a checkpoint, but that adds a name to every folder, and was not tried.
+**A paused substitute** gave the same status, if it woke after the regulars had finalized. It could not tell that they had finished. They now say so in a checkpoint, and a substitute that finds it finalizes.
 
-**Cost.** One agreement in each mend.
+**Cost.** One agreement in each mend. A job that has lost a regular saves 8 bytes at its end.
 
-**Tests.** `machines/late_substitute`. With `paused` it is expected to fail.
+**Tests.** `machines/late_substitute`, also with `paused`.

@@ -30,6 +30,7 @@ bool is_asked_to_stop() { return got_sigterm != 0; }
 namespace {
 
 constexpr const char* kName = "ensemble";
+constexpr const char* kFinish = "finished";
 constexpr int kRefused = -1;
 constexpr int kOldestVersion = 2;
 
@@ -90,8 +91,21 @@ Folder open_folder(const Options& options) {
   std::exit(2);
 }
 
+void record_finish(double start_date) {
+  Note<double> note;
+  note.begin_save(kFinish, start_date, 0);
+  note.await_save();
+}
+
+bool has_finished(double start_date) {
+  Note<double> note;
+  return note.restore(kFinish) == MPI_SUCCESS && note.value() == start_date;
+}
+
 #else
 
+void record_finish(double) {}
+bool has_finished(double) { return false; }
 Folder open_folder(const Options&) { return Folder::kNone; }
 
 #endif
