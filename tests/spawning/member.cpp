@@ -16,6 +16,10 @@ const std::string kPid = std::to_string(getpid());
 MPI_Comm comm = MPI_COMM_NULL;
 MPI_Comm earlier = MPI_COMM_NULL;
 
+void await_release() {
+  while (fs::exists("hold") && !fs::exists("release." + kPid)) sleep_for(0.002);
+}
+
 int count_failed(MPI_Comm of) {
   MPI_Group failed = MPI_GROUP_NULL;
   int count = 0;
@@ -99,6 +103,7 @@ int obey(std::istream& order, const std::string& program) {
       {"state", [&] { return MPIX_Comm_rank_state(comm, a, &b), b; }},
       {"revoke", [&] { return MPIX_Comm_revoke(comm); }},
       {"agree", [&] { return MPIX_Comm_agree(comm, &a); }},
+      {"rest", [&] { return puts("resting"), fflush(stdout), await_release(), 0; }},
       {"send", [&] { return MPI_Send(&b, 1, MPI_INT, a, 0, comm); }},
       {"evict", [&] { return MPIX_Comm_evict(comm, a); }},
       {"evict_and_crash", [&] { return MPIX_Comm_evict(comm, a), kill(-getpgrp(), SIGKILL); }},
@@ -128,7 +133,7 @@ int main(int argc, char** argv) {
   if (fs::exists("refuse")) return 3;
   printf("%s starts\n", kPid.c_str());
   fflush(stdout);
-  while (fs::exists("hold") && !fs::exists("release." + kPid)) sleep_for(0.002);
+  await_release();
   join_job(argc, argv);
   comm = first_communicator();
   describe();
