@@ -10,4 +10,4 @@ Each was found by a tester (a model) or the simulator.
 | `grey/carrier_flapping` | Flaps of under 2 s can fail calls | The kernel's `arp_evict_nocarrier` leaves no packet through in a short gap. Only root can change it |
 | A machine that wakes after the others have left (`--patient`, seed 2138) | With no handler on a window, its calls wait `--expel-after` from its waking | It sees just what a short cut would show |
 | A machine of a job of over 64 that is silent from the start | It is noticed after 11.6 s | Starting ranks only once all have been heard is untried |
-| Heavy loss, and faults in a row | Calls can pass 5 s | No fix was tried |
+| Heavy loss | Calls can pass 5 s | No fix was tried |

@@ -151,6 +151,10 @@ inline constexpr Time kOldEpoch = 3s;
 static_assert(kOldEpoch < kLeastExpelAfter && kStuckAfter + kSilenceLimit < kBound);
 static_assert(kHarmless < kPauseLimit && kPauseLimit < kBound);
 
+// After a silence has held up a lock's queue, a waiter keeps its place for this long unheard.
+inline constexpr Time kAnswerWait = 600ms;
+static_assert(kSilenceLimit + 2 * (kAnswerWait + 2 * kTick) < kBound);
+
 // A machine that wakes, and finds that the others have run on.
 inline constexpr Time kLongestHold = 2s;  // of new suspicions
 inline constexpr Time kJustWoken = 1s;    // a later jump of the shared clock has another cause

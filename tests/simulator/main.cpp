@@ -65,7 +65,8 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   const auto length_or = [&](double usual) {
     return duration_cast<Time>(std::chrono::duration<double>(options.pause.value_or(usual)));
   };
-  if (options.scenario == "in-a-row") return in_a_row_plan(options.machines, options.victims);
+  if (options.scenario == "in-a-row")
+    return in_a_row_plan(options.machines, options.victims, length_or(3));
   if (options.scenario == "silent-start") return silent_start_plan(options.machines);
   if (options.scenario == "overload") return overload_plan(options.machines, length_or(4));
   if (options.scenario == "pauses") {

@@ -512,11 +512,11 @@ Plan shared_link_plan(Random& random, std::size_t machines) {
   return plan;
 }
 
-Plan in_a_row_plan(std::size_t machines, std::size_t victims) {
+Plan in_a_row_plan(std::size_t machines, std::size_t victims, Time gap) {
   Plan plan = queue_plan(machines, machines - 1);
   for (MachineId victim = 1; victim <= victims; ++victim)
-    add_fault(plan, Kind::kPowerLoss, victim * 3s).machines.set(victim);
-  plan.finish = victims * 3s + 7s;
+    add_fault(plan, Kind::kPowerLoss, 3s + (victim - 1) * gap).machines.set(victim);
+  plan.finish = 10s + (victims - 1) * gap;
   return plan;
 }
 

@@ -190,8 +190,8 @@ Plan sickness_plan(Random& random, std::size_t machines, Fault::Kind kind, Time 
 Plan full_link_plan(Random& random, std::size_t machines, bool loses_power);
 // The same link also serves machine 1, which has no part in the bulk.
 Plan shared_link_plan(Random& random, std::size_t machines);
-// All ranks queue for one lock, while `victims` machines lose power 3 s apart.
-Plan in_a_row_plan(std::size_t machines, std::size_t victims);
+// All ranks queue for one lock, while `victims` machines lose power `gap` apart.
+Plan in_a_row_plan(std::size_t machines, std::size_t victims, Time gap);
 // A target's machine is cut off before anybody has heard it.
 Plan silent_start_plan(std::size_t machines);
 // One machine runs for only 50 ms after each `stall`.

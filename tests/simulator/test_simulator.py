@@ -190,11 +190,12 @@ def test_the_last_few_find_each_other_where_new_paths_take_seconds_to_open(mpi):
     require("bystanders" not in output, output)
 
 
-@pytest.mark.parametrize("victims", [1, pytest.param(3, marks=KNOWN_ISSUE)])
-def test_faults_in_a_row_hold_no_call_up_for_over_5_s(mpi, victims):
-    output = simulate(mpi, "in-a-row", "--machines", 6, "--victims", victims, "--seeds", 20)
+@pytest.mark.parametrize("victims, gap", [(1, 3), (3, 3), (3, 2), (3, 1)])
+def test_faults_in_a_row_hold_no_call_up_for_over_5_s(mpi, victims, gap):
+    options = ["--machines", 6, "--victims", victims, "--pause", gap, "--seeds", 20]
+    output = simulate(mpi, "in-a-row", *options)
     assert figure(output, "reclaims") > 0
-    require(figure(output, "longest call, s", "most") < 5, output)
+    assert figure(output, "longest call, s", "most") < 5, output
 
 
 @pytest.mark.parametrize("machines", [64, pytest.param(65, marks=KNOWN_ISSUE)])

@@ -216,6 +216,7 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
     epoch.from->fenced = std::make_unique<LockEvent>(event);
   }
   ++counters_.reclaims;
+  if (epoch.in_queue()) note_hold_up(target, cause);
   if (!epoch.direct && report.first != 0) {
     target.digests.add(ledger);
     take_digests(target);
@@ -240,6 +241,7 @@ void Server::hear_of_restore(Target& target) {
 
 void Server::drop_waiter(Epoch& epoch, Cause cause, Ending ending) {
   announce(event_for(epoch, LockEvent::Kind::kWaiterDropped, cause));
+  note_hold_up(*epoch.target, cause);
   end(epoch, ending);
 }
 

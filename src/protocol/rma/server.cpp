@@ -207,6 +207,13 @@ void Server::grant_waiters(Target& target) {
   while (target.lock.waiting() > 0) {
     if (target.lost || !target.doomed.empty()) return;  // it is scheduled
     if (paused_ > 0) drop_paused_waiters(target);
+    if (target.hold_up.has_delayed(target.lock.waiters().front())) [[unlikely]] {
+      pass_silent_waiters(target);
+      if (may_be_silent(target.lock.waiters().front())) {
+        defer(target);
+        break;
+      }
+    }
     Epoch* next = target.lock.next();
     if (next == nullptr || !ready(*next) || target.dying > 0 || !target.unsure.empty()) break;
     if (allowance_ <= 0 && !next->parked.empty()) return schedule(target);

@@ -130,6 +130,12 @@ class Server {
   void end(Epoch& epoch, wire::Ending ending);
   void close(Epoch& epoch);
 
+  // silent_waiters.cpp
+  bool has_answered(const Epoch& waiter, Time since);
+  bool may_be_silent(const Epoch& waiter);
+  void pass_silent_waiters(Target& target);
+  void note_hold_up(Target& target, Cause cause);
+
   // holding.cpp
   bool is_still_wanted(Epoch& epoch, bool writes);
   bool was_wanted_at(Epoch& epoch, Time needed);

@@ -25,6 +25,21 @@ struct Answer {
   std::vector<Ledger::Reader> readers;  // the newest report first
 };
 
+// The last silence that a target's queue has sat through: see silent_waiters.cpp.
+struct HoldUp {
+  struct Inquiry {
+    Time asked_at;  // on the lease clock
+    Time until;
+  };
+
+  // These two are on the lease clock.
+  Time ended_at = kLongAgo;
+  Time moved_at = kLongAgo;  // that, or when a waiter last went ahead
+  std::optional<Inquiry> inquiry;
+
+  bool has_delayed(const Epoch& waiter) const { return waiter.arrived_by < ended_at; }
+};
+
 struct Target {
   using Held = ListOf<Epoch, &Epoch::as_held>;
 
@@ -76,6 +91,7 @@ struct Target {
   Digests digests;
   std::uint64_t comparison_after_stores = 0;  // the first since a holder could store directly
   std::list<Answer> answers;
+  HoldUp hold_up;
   std::optional<Time> contended_since;
   bool review_due = false;  // of its holders
 

@@ -1,0 +1,26 @@
+# Waits for silent machines added up
+
+**Found by** the simulator's scenario `in-a-row`. Three power losses, 3 s apart, held a call up for 9.5 s.
+
+**Cause.** We had written that each holder costs 3.5 s. The trace shows only one holder. The other two were waiters, and each stood at the head of the queue until its machine was found unreachable.
+
+**Fix.** Waiters that have sat through one silence or pause are granted only after a fresh answer from their machine. If the first gives none, all are asked at once. After 0.6 s, those that answered go ahead.
+
+| Other way | Why not |
+|---|---|
+| Always pass a waiter that does not answer | A harmless pause would change the order of the queue |
+| Grant to whoever answers first | So would every single fault |
+| Wait a whole lease, and ask only once | Built first. A machine that failed during that wait was granted, and losses 2 s apart took 7.4 s |
+
+The longest calls in the simulator, in seconds:
+
+| Losses are apart by | 0.2 | 0.5 | 1 | 2 | 3 |
+|---|--:|--:|--:|--:|--:|
+| 3 of 6 machines, 23 seeds | 4.0 | 4.5 | 4.2 | 4.7 | 4.2 |
+| 30 of 70 machines, 2 seeds | 6.6 | 5.0 | 5.4 | 5.9 | 4.2 |
+
+**What is left.** A machine that falls silent after its answer still gets the lock, and then costs 3.6 s, since a holder must survive a pause of 2 s. That lock is free within 5 s of its own fault. A long series of losses can also take several rounds of 0.6 s.
+
+**Cost.** One comparison for each grant, and one round trip after a reclaim.
+
+**Test.** `test_faults_in_a_row_hold_no_call_up_for_over_5_s`.
