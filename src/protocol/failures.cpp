@@ -39,6 +39,17 @@ void Machine::await_gossip(Rank rank) {
   pending_failures_.try_emplace(rank, PendingFailure{until});
 }
 
+// Another machine has had the End, and has waited for the gossip in vain.
+void Machine::death_unannounced(Rank rank) {
+  if (directory_.is_on(rank, self_)) return;
+  post([=, this] {
+    data_.fences().fence_off_rank(turn_, rank);
+    await_gossip(rank);
+    if (const auto found = pending_failures_.find(rank); found != pending_failures_.end())
+      found->second.overdue_elsewhere = true;
+  });
+}
+
 void Machine::await_final_records(Rank rank) {
   if (heard_out_.contains(rank) || failed_.contains(rank) || is_forgotten(rank))
     return tell_failure(rank);
@@ -88,14 +99,16 @@ void Machine::tick_pending_failures() {
   for (auto place = pending_failures_.begin(); place != pending_failures_.end();) {
     const Rank rank = place->first;
     PendingFailure& pending = place++->second;
-    if (running() < pending.until) continue;
+    const MachineState home = peers_[directory_.machine_of(rank)].state;
+    const bool is_hopeless = pending.overdue_elsewhere && home != MachineState::kLive;
+    if (running() < pending.until && !is_hopeless && !pending.lost) continue;
     if (!std::exchange(pending.lost, true)) {
+      if (!pending.announced) tell_membership(&Membership::pass_on_death, rank);
       data_.ranks().each_server(turn_,
                                 [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
       tell_family(directory_.family_of(rank), wire::RankLost{rank});
     }
-    const bool has_parted =
-        is_parted(peers_[directory_.machine_of(rank)].state) || is_final(peers_[self_].state);
+    const bool has_parted = is_parted(home) || is_final(peers_[self_].state);
     if (heard_out_.contains(rank) || has_parted) tell_failure(rank);
   }
 }

@@ -312,6 +312,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void end_passed_on(const wire::End& end) override;
   void final_records_came(Rank rank) override;
   void follow_failure(const RankEnd& end);
+  void death_unannounced(Rank rank) override;
   void await_gossip(Rank rank);
   void await_final_records(Rank rank);
   bool note_failure(Rank rank);
@@ -393,6 +394,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
     Time until;
     bool announced = false;  // by gossip
     bool lost = false;       // it is overdue, and local ranks have been told so
+    bool overdue_elsewhere = false;
   };
   std::map<Rank, PendingFailure>
       pending_failures_;  // failed, and the gossip or their final records are awaited

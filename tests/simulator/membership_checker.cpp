@@ -290,22 +290,6 @@ bool MembershipChecker::awaits_last_messages(const ModelRank& rank, Rank lost) {
   return awaits;
 }
 
-// Its machine went after an End had left by some link, but before the gossip did. Those that have
-// had no End take the machine for silent, and learn of the death only if it is expelled.
-bool MembershipChecker::was_never_announced(Rank lost) {
-  const MachineId home = simulation_.plan.job.machine_of[lost];
-  const auto lacks_word = [&](const Node& node) {
-    if (!is_in_contact(node.id)) return true;
-    const MachineState state = node.state_of(home);
-    return (state == MachineState::kUnreachable || state == MachineState::kCutOff) &&
-           !simulation_.outcome.has_gossip_of(node.id, lost);
-  };
-  const bool never =
-      simulation_.nodes[home].is_gone() && std::ranges::all_of(simulation_.nodes, lacks_word);
-  if (never) simulation_.statistics.count("deaths known only from an End");
-  return never;
-}
-
 // What one rank in contact with the others has known for a while, all know.
 void MembershipChecker::check_news() {
   std::set<ContextId> revoked;
@@ -328,8 +312,12 @@ void MembershipChecker::check_news() {
       if (!rank.is_running() || !is_in_contact(simulation_.plan.job.machine_of[rank.rank]))
         continue;
       const auto knows = [&](Rank lost) {
-        return rank.has_heard_out(lost) || awaits_last_messages(rank, lost) ||
-               was_never_announced(lost);
+        const std::vector<MachineId>& home = simulation_.plan.job.machine_of;
+        if (!simulation_.outcome.has_gossip_of(home[rank.rank], lost) &&
+            !is_final(simulation_.nodes[home[rank.rank]].state_of(home[lost]))) {
+          simulation_.statistics.count("deaths known only from an End");
+        }
+        return rank.has_heard_out(lost) || awaits_last_messages(rank, lost);
       };
       const auto needs_no_word = [&](ContextId context) {
         return rank.revoked().contains(context) || !rank.revocation_of(context).names(rank.rank);

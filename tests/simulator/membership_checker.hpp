@@ -43,7 +43,6 @@ class MembershipChecker {
   void check_recovered();
   void check_news();
   bool awaits_last_messages(const ModelRank& rank, Rank lost);
-  bool was_never_announced(Rank lost);
   void check_sick_one_is_out(const Fault& fault);
 
   Simulation& simulation_;

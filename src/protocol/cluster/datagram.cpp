@@ -240,6 +240,7 @@ bool is_valid(const NewsItem& item, const Directory& directory) {
     case NewsItem::Kind::kRankFailed:
     case NewsItem::Kind::kRank:
     case NewsItem::Kind::kEvicted:
+    case NewsItem::Kind::kUnannounced:
     case NewsItem::Kind::kLeft:
       return item.subject < directory.ranks();
     case NewsItem::Kind::kRevoked:

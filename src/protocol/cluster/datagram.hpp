@@ -119,6 +119,7 @@ struct NewsItem {
     kEvicted,      // subject: a rank that its machine is to kill; detail: the machine that asks
     kLeft,         // subject: a rank that has ended without failing, while its world has not
     kClosed,       // subject: a machine that is about to be ended, and takes no more ranks
+    kUnannounced,  // subject: a rank whose End came long ago, and whose kRankFailed has not
   };
   Kind kind{};
   std::uint32_t subject = 0;

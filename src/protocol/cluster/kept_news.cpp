@@ -14,7 +14,8 @@ bool Gossip::is_obsolete(const NewsItem& item) const {
   if (health::Account::takes(item)) return health_.is_superseded(item);
   if (item.kind == NewsItem::Kind::kEstablished) return item.subject + 1 < established_;
   if (item.kind == NewsItem::Kind::kWorld) return directory_.world(WorldId{item.subject}).has_ended;
-  if (item.kind == NewsItem::Kind::kEvicted || item.kind == NewsItem::Kind::kLeft) {
+  if (item.kind == NewsItem::Kind::kEvicted || item.kind == NewsItem::Kind::kLeft ||
+      item.kind == NewsItem::Kind::kUnannounced) {
     return directory_.world(directory_.world_of(item.subject)).has_ended;
   }
   return directory_.is_forgotten(family_of(item));
@@ -65,7 +66,8 @@ bool Gossip::is_passing(const NewsItem& item) const {
   }
   if (item.kind == kStall || item.kind == kCleared)
     return failed[item.subject] || failed[item.detail >> 32];
-  if (item.kind == kRankFailed) return failed[directory_.machine_of(item.subject)];
+  if (item.kind == kRankFailed || item.kind == kUnannounced)
+    return failed[directory_.machine_of(item.subject)];
   if (item.kind != kRank) return false;
   const wire::RankNews news{item.detail, item.subject, item.version};
   return (news.must_be_followed() && news.version == wire::RankNews::kLastVersion) ||

@@ -94,6 +94,10 @@ struct Membership::Parts {
       calls.emplace_back([=, this] { host.machine_established(item.subject); });
       return;
     }
+    if (item.kind == NewsItem::Kind::kUnannounced) {
+      calls.emplace_back([=, this] { host.death_unannounced(item.subject); });
+      return;
+    }
     if (item.kind == NewsItem::Kind::kEvicted) {
       if (directory.is_on(item.subject, self) && !is_expelled(item.detail)) {
         calls.emplace_back([=, this] { host.rank_evicted(item.subject); });
@@ -363,6 +367,11 @@ void Membership::announce_left(Rank rank, Time now) {
   if (parts_->termination.is_running() && any_at_work) {
     parts_->gossip.learn({NewsItem::Kind::kLeft, rank}, now);
   }
+  parts_->settle(now);
+}
+
+void Membership::pass_on_death(Rank rank, Time now) {
+  if (is_running()) parts_->gossip.learn({NewsItem::Kind::kUnannounced, rank}, now);
   parts_->settle(now);
 }
 

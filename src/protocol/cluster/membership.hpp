@@ -106,6 +106,7 @@ class Membership {
     virtual void health_changed(MachineId /*machine*/, const MachineHealth& /*health*/) {}
     // Each of these is called at most once for a value, on the announcing machine too.
     virtual void rank_failed(const RankEnd& end) = 0;
+    virtual void death_unannounced(Rank /*rank*/) {}
     virtual void context_revoked(WorldId family, const wire::Revocation& revocation) = 0;
     virtual void rank_news(const wire::RankNews& news) = 0;
     // Every rank of the world has finalized or failed, or no majority is left to say so.
@@ -210,6 +211,8 @@ class Membership {
 
   // The host of a silent machine has been admitted again, so a majority expels that at once.
   void announce_replaced(MachineId machine, Time now);
+  // For a rank whose own machine has not announced its failure in time.
+  void pass_on_death(Rank rank, Time now);
   void announce_draining(MachineId machine, bool draining, Time now);
   void announce_slowness(const Slowness& slowness, Time now);  // of this machine
 
