@@ -1,6 +1,6 @@
 # Two rare faults in a storm of respawns
 
-**Found by** `test_the_news_of_a_death_waits_for_no_probe`, which failed 2 of 15 runs around `78dbdc7b`, each in its own way. A model found both causes by reading, and then forced them.
+**Found by** `test_the_news_of_a_death_waits_for_no_probe`, which failed 2 of 15 runs around `78dbdc7b`, each in its own way. A model found the causes by reading, and then forced them.
 The failed runs left no trace, so the match rests on the symptoms.
 
 ## A wrong status
@@ -19,9 +19,13 @@ The failed runs left no trace, so the match rests on the symptoms.
 
 **How it showed.** In a sanitized run, four of 263 calls took 0.6 s, and the next slowest 0.15 s.
 
-**Cause.** The news of a death waits until the rank's last records are acknowledged. The receiver made its answer due while it was still acting on their frame.
-Another thread could send that answer at once, without the acknowledgment, which then waited for the next probe.
+**Causes.** The news of a death waits until the rank's last records are acknowledged. Two races left that to the next probe.
 
-**Fix.** The answer becomes due when the whole frame has been acted on. Neither fix costs anything.
+- The sender waited for every frame that it had sealed by a certain time. Another rank's frame could slip in before that time, and nothing asked for an answer to it.
+- The receiver made its answer due while it was still acting on the frame. Another thread could send that answer at once, without the acknowledgment.
 
-**Test.** `DataPathTest.ADeadRanksLastRecordsAreAcknowledgedEvenIfAnotherThreadAnswersFirst`. The storm still shows such waits, so there is another cause, and its test keeps its mark.
+We fixed the second first, and took it for the whole cause. Six sanitized runs then still had six such waits.
+
+**Fix.** The sender waits only for the frame that has the word of the death, and the answer becomes due when all of that frame has been acted on. None of these fixes costs anything.
+
+**Tests.** `DataPathTest.ADeadRankIsOwedNothingThatOthersSentAfterIt` and `ADeadRanksLastRecordsAreAcknowledgedEvenIfAnotherThreadAnswersFirst`. The storm's test is strict again.

@@ -196,9 +196,9 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   // Ranks of other worlds may still be waiting for it.
   const bool is_missed = WIFSIGNALED(wait_status) && directory_.worlds() > 1;
   if (!ended.has_left || !world.all_finalized || is_missed) {
-    data_.origins().tell_targets(turn_, rank, Condition::kFailed);
+    auto notices = data_.origins().tell_targets(turn_, rank, Condition::kFailed);
     data_.flush(turn_);
-    unannounced_.push_back({{rank, wait_status, ended.finalized}, running()});
+    unannounced_.push_back({{rank, wait_status, ended.finalized}, running(), std::move(notices)});
   } else {
     // MPI_Finalize releases every lock, but that is only the rank's word.
     data_.ranks().each_server(turn_,
@@ -233,7 +233,7 @@ void Machine::announce_ends() {
   std::erase_if(unannounced_, [&](const PendingEnd& pending) {
     RankEnd end = pending.end;
     const bool may_wait = running() - pending.since < timing::kFinalRecordsLimit;
-    for (const MachineId machine : data_.origins().still_owed(end.rank, pending.since)) {
+    for (const MachineId machine : data_.origins().still_owed(pending.notices)) {
       if (may_wait && peers_[machine].state == MachineState::kLive) return false;
       end.owed |= RankEnd::bit_of(machine);
     }

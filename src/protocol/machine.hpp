@@ -197,6 +197,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   struct PendingEnd {
     RankEnd end;
     Time since;
+    std::vector<data::Origins::Notice> notices;
   };
 
   // machine.cpp

@@ -399,7 +399,6 @@ def test_a_death_in_a_background_save_is_never_taken_for_a_cut(mpi):
 
 
 @pytest.mark.whole_cores
-@pytest.mark.xfail(reason="a known issue, and a race", raises=AssertionError, strict=False)
 def test_the_news_of_a_death_waits_for_no_probe(mpi):
     """A probe comes after 0.5 s, and would hold up one round in twenty."""
     output = mpi.run("spawning/storm", "storm", "keep=1", "rounds=200", ranks=6, machines=3).stdout

@@ -155,17 +155,27 @@ TEST_F(DataPathTest, APausedRanksRecordsDoNotStayBehindTheNewsOfIt) {
 }
 
 TEST_F(DataPathTest, ADeadRanksLastRecordsAreAcknowledgedEvenIfAnotherThreadAnswersFirst) {
-  here.data.origins().tell_targets(here.turn, 0, wire::Condition::kFailed);
+  const auto notices = here.data.origins().tell_targets(here.turn, 0, wire::Condition::kFailed);
   here.send_messages(1, 1, 8);  // in the same frame
   there.meanwhile = [this] {
     Turn other;
     there.data.links().with_link(other, {0, 0}, [](Link&) {});
     there.data.flush(other);
   };
-  ASSERT_EQ(here.data.origins().still_owed(0, time).size(), 1);
+  ASSERT_EQ(here.data.origins().still_owed(notices).size(), 1);
   step();
   ASSERT_EQ(there.delivered[1], 1);
-  EXPECT_TRUE(here.data.origins().still_owed(0, time).empty());
+  EXPECT_TRUE(here.data.origins().still_owed(notices).empty());
+}
+
+TEST_F(DataPathTest, ADeadRankIsOwedNothingThatOthersSentAfterIt) {
+  const auto notices = here.data.origins().tell_targets(here.turn, 0, wire::Condition::kFailed);
+  here.data.flush(here.turn);
+  here.send_messages(1, 1, 8);  // at the same instant, in a frame that asks for no answer
+  step();
+  step();
+  ASSERT_EQ(there.delivered[1], 1);
+  EXPECT_TRUE(here.data.origins().still_owed(notices).empty());
 }
 
 TEST_F(DataPathTest, NobodyStaysInLineForAMachineThatHasCrashed) {

@@ -17,7 +17,8 @@ Origins::Origins(const Context& context, Handlers& handlers, Links& links, Local
   handlers.for_rank.add(Kind::kRevokeDone, std::bind_front(&Origins::take_revoke_done, this));
 }
 
-void Origins::tell_targets(Turn& turn, Rank rank, wire::Condition condition) {
+std::vector<Origins::Notice> Origins::tell_targets(Turn& turn, Rank rank,
+                                                   wire::Condition condition) {
   LocalRank& origin = ranks_.at(rank);
   const std::lock_guard lock(origin.outbox_mutex);
   turn.now = context_.clock.now();
@@ -25,17 +26,26 @@ void Origins::tell_targets(Turn& turn, Rank rank, wire::Condition condition) {
   // Its End thus follows its last records, and precedes each report of its death on any machine.
   if (condition == wire::Condition::kFailed) fences_.fence_off_rank(turn, rank);
   ranks_.each_server(turn, [&](Server& server) { server.origin_changed(rank, condition); });
+  std::vector<Notice> notices;
   for (MachineId machine = 0; machine < context_.directory.machines(); ++machine) {
-    if (origin.has_touched(machine)) tell_machine(turn, origin, machine, condition);
+    if (!origin.has_touched(machine)) continue;
+    if (const auto notice = tell_machine(turn, origin, machine, condition))
+      notices.push_back(*notice);
   }
+  return notices;
 }
 
-void Origins::tell_machine(Turn& turn, const LocalRank& origin, MachineId machine,
-                           wire::Condition condition) {
+std::optional<Origins::Notice> Origins::tell_machine(Turn& turn, const LocalRank& origin,
+                                                     MachineId machine, wire::Condition condition) {
   const LinkId id{machine, links_.index_of(origin.rank)};
   wire::put(links_.append(turn, id, wire::header_for<wire::OriginState>(origin.rank, 0)),
             wire::OriginState{condition});
-  links_.with_link(turn, id, [&](Link& link) { link.probe_at_once(turn.now); });
+  std::optional<Notice> notice;
+  links_.with_link(turn, id, [&](Link& link) {
+    notice = {id, link.out.acknowledged_bytes() + link.out.backlog()};
+    link.probe_at_once(turn.now);
+  });
+  return notice;
 }
 
 void Origins::ensure_final_records(Turn& turn, Rank rank, MachineId machine) {
@@ -45,18 +55,13 @@ void Origins::ensure_final_records(Turn& turn, Rank rank, MachineId machine) {
   if (!origin.has_touched(machine)) tell_machine(turn, origin, machine, wire::Condition::kFailed);
 }
 
-std::vector<MachineId> Origins::still_owed(Rank rank, Time by) {
+std::vector<MachineId> Origins::still_owed(const std::vector<Notice>& notices) {
   std::vector<MachineId> owed;
-  LocalRank& origin = ranks_.at(rank);
-  const std::lock_guard lock(origin.outbox_mutex);
-  for (MachineId machine = 0; machine < context_.directory.machines(); ++machine) {
-    SharedLink* shared = origin.has_touched(machine)
-                             ? links_.find({machine, links_.index_of(origin.rank)})
-                             : nullptr;
-    if (shared == nullptr) continue;
-    const std::lock_guard state(shared->mutex);
-    const auto waiting = shared->link ? shared->link->out.waiting_since() : std::nullopt;
-    if (waiting && *waiting <= by) owed.push_back(machine);
+  for (const Notice& notice : notices) {
+    SharedLink& shared = *links_.find(notice.link);
+    const std::lock_guard state(shared.mutex);
+    if (shared.link && shared.link->out.acknowledged_bytes() <= notice.frame_start)
+      owed.push_back(notice.link.peer);
   }
   return owed;
 }

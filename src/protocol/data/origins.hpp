@@ -12,16 +12,22 @@ class Origins {
   Origins(const Context& context, Handlers& handlers, Links& links, LocalRanks& ranks,
           Router& router, Outboxes& outboxes, Fences& fences);
 
+  // Where the word of a rank's state lies in a link's stream.
+  struct Notice {
+    LinkId link;
+    std::uint64_t frame_start = 0;
+  };
+
   // Tells every target that the rank has used.
-  void tell_targets(Turn& turn, Rank rank, wire::Condition condition);
+  std::vector<Notice> tell_targets(Turn& turn, Rank rank, wire::Condition condition);
   // Tells that machine too that the rank has failed, unless it has been told.
   void ensure_final_records(Turn& turn, Rank rank, MachineId machine);
-  // Those of its targets' machines that have yet to act on some of what the rank had sent by then.
-  std::vector<MachineId> still_owed(Rank rank, Time by);
+  // The machines that have yet to act on their notice, which follows all that the rank had sent.
+  std::vector<MachineId> still_owed(const std::vector<Notice>& notices);
 
  private:
-  void tell_machine(Turn& turn, const LocalRank& origin, MachineId machine,
-                    wire::Condition condition);
+  std::optional<Notice> tell_machine(Turn& turn, const LocalRank& origin, MachineId machine,
+                                     wire::Condition condition);
   void take_state(Turn& turn, const SharedLink& from, const wire::Record& record);
   void take_revoke(Turn& turn, const wire::Record& request);
   void take_revoke_done(Turn& turn, const wire::Record& record);
