@@ -2,7 +2,8 @@
 // and all give the same bits, so one binary serves a cluster of unlike machines.
 #pragma once
 
-#ifdef __x86_64__
+// The loader would pick before ThreadSanitizer has started, and crash.
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
 #define VECTORIZED [[gnu::target_clones("avx512f", "avx2", "default")]]
 #else
 #define VECTORIZED
