@@ -45,11 +45,11 @@ Strings JobResult::account_for_output(const std::vector<LastWord>& hosts, bool l
       if (host.output != OutputState::kWhole && !is_ensemble_)
         lost_with_output.push_back(host.name);
     } else if (!host.has_ended) {
+      // If it has not said that its ranks have ended, it put their output in a file before it
+      // ended.
       unheard.push_back(host.name);
       if (host.output == OutputState::kHeld && !is_ensemble_) lost_with_output.push_back(host.name);
       if (may_hold_output && leftovers_matter) with_leftovers.push_back(host.name);
-      if (!host.can_spool)
-        doubt_output(host.name + " had no room for it in the working directory or /tmp");
     }
   }
   if (!with_leftovers.empty())
@@ -101,9 +101,10 @@ Json JobResult::get() const {
 Json JobResult::own_account() const {
   if (const Json* best = verdict()) return *best;
   if (expelled_ && (imposed_ || ended_ == machines_)) return *expelled_;
-  const char* reason = ended_ < machines_ ? "the job ended while mpiexec had no contact with it"
-                       : machines_ == 1   ? "this machine was lost, with all its ranks"
-                                          : "every machine crashed, so all ranks were lost";
+  const char* reason = ended_ < machines_ || !has_contact_
+                           ? "the job ended while mpiexec had no contact with it"
+                       : machines_ == 1 ? "this machine was lost, with all its ranks"
+                                        : "every machine crashed, so all ranks were lost";
   return {{"status", 1}, {"reason", reason}};
 }
 
