@@ -13,7 +13,7 @@ A model went through these. "By reading" means that no run staged it.
 
 ## Fault-free jobs that got `MPIX_ERR_UNREACHABLE`
 
-On [1,000 machines](../real-machines-3.md), plain TCP could not connect either. A pair that has never connected now gets about `--expel-after`, where it then had 8 s.
+On [1,000 machines](../real-machines-3.md), plain TCP could not connect either. A pair that has never connected now [gets about `--expel-after`](../bugs/first_dial.md), where it then had 8 s.
 We ran `reads` and `queue-atomic` three times each on 160 private hosts, which shared four cores. No machine was found unreachable. Such hosts open a path at once, so this clears only the engines.
 
 ## Suspicions
