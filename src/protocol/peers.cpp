@@ -92,17 +92,19 @@ void Machine::watch_path(MachineId machine) {
     is_either_full = all.is_behind_full_path(machine);
     return all.is_any_path_full();
   });
-  bool bulk_waits = false;
+  bool is_in_trouble = false;
   data_.links().each_link(turn_, machine, [&](Link& link) {
     const bool is_behind = is_either_full || (is_any_full && link.is_limping(now));
     const bool needs_alibi = is_behind && !path_load_.is_full(now) && link.is_late(now);
     if (needs_alibi) alibi_.need(now);
-    link.set_behind_full_path(needs_alibi ? alibi_.holds(now) : is_behind, now);
+    const bool is_sound = !sounder.is_lossy() && (!needs_alibi || alibi_.holds(now));
+    link.set_behind_full_path(is_behind && is_sound, now);
+    link.set_lossy(sounder.is_lossy());
     const bool has_late_bulk = link.is_late(now) && link.out.has_bulk();
-    link.hold_back(has_late_bulk && sounder.is_late(now));
-    bulk_waits |= has_late_bulk;
+    link.hold_back(has_late_bulk && (sounder.is_late(now) || (sounder.is_lossy() && is_behind)));
+    is_in_trouble |= has_late_bulk || link.is_limping(now) || (is_behind && link.is_late(now));
   });
-  const std::optional<Sounding> sounding = bulk_waits ? sounder.sound(now) : std::nullopt;
+  const auto sounding = sounder.tick(is_in_trouble, timing::retry_pace(directory_.machines()), now);
   if (sounding) host_.send_datagram(machine, wire::bytes_of(*sounding));
 }
 

@@ -125,6 +125,8 @@ inline constexpr Time kStallLimit = 8s;       // for a stream between two machin
 inline constexpr Time kLongestCrowding = 20s;
 // And a link behind a full path may carry nothing for this long, so that it gets three dials.
 inline constexpr Time kLongestStarving = kSilenceLimit + 2 * kHandshakeLimit;
+// A path whose bulk was held back has drained, and is about to fill again.
+inline constexpr Time kFullPathMemory = 8s;
 // For one trial of a new connection, which takes two round trips.
 inline constexpr Time kTrialLimit = 2 * kLease;
 inline constexpr Time kTrialsTake = 1s;  // from a complaint until their results are known

@@ -55,7 +55,7 @@ std::vector<MachineId> Machine::witnesses() {
 
 bool Machine::trial_passed(std::uint64_t trials) {
   tell_membership(&Membership::trial_passed, trials);
-  if (trials >= Alibi::kTrials) alibi_.prove(running());
+  alibi_.prove(running());
   const bool can_be_dialled = running() - called_back_at_ < timing::kStallLimit;
   return !witnesses().empty() && (can_be_dialled || trials < Stalls::kMostTrialsOneWay);
 }

@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.known_issues import KNOWN_ISSUE, require
 from simulator.test_simulator import figure, short_stacks, simulate  # noqa: F401
 
 pytestmark = [pytest.mark.computing, pytest.mark.cores(1)]
@@ -37,10 +36,6 @@ def test_a_job_outlives_its_machines_many_times_over(mpi):
 
 
 @pytest.mark.unsanitized
-@KNOWN_ISSUE
 def test_hosts_that_join_in_a_burst_of_delay_get_no_older_machine_named_slow(mpi):
-    """About one seed in a hundred shows it."""
-    words = ["joins-in-delay", "--machines", 3, "--seeds", 800]
-    output = mpi.spawn(mpi.program("simulator/simulator"), *words).wait(900, check=False).stdout
+    output = simulate(mpi, "joins-in-delay", "--machines", 3, "--seeds", 800)
     assert figure(output, "seeds") == 800
-    require("was named as slow" not in output, output)

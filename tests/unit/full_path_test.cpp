@@ -1,6 +1,7 @@
 // Telling a path that the job's own transfers fill from one that cannot carry epochs.
 #include <gtest/gtest.h>
 
+#include "base/scramble.hpp"
 #include "protocol/link/dialer.hpp"
 #include "protocol/link/sounder.hpp"
 #include "unit/lone_link.hpp"
@@ -100,7 +101,7 @@ TEST(FullPath, IsDialledLateAndOnceAtATime) {
 TEST(Sounder, FindsAPathLateOnlyWhileLateAnswersKeepComing) {
   Sounder sounder;
   const auto trip = [&](Time sent, Time length) {
-    sounder.answered(sounder.sound(sent).value(), sent + length);
+    sounder.answered(sounder.tick(true, 100ms, sent).value(), sent + length);
     return sounder.is_late(sent + length);
   };
   EXPECT_FALSE(trip(0s, 1s));
@@ -108,6 +109,25 @@ TEST(Sounder, FindsAPathLateOnlyWhileLateAnswersKeepComing) {
   EXPECT_TRUE(trip(2s, 1s));
   EXPECT_FALSE(sounder.is_late(3s + timing::kSilenceLimit));
   EXPECT_FALSE(trip(3s, 800ms));
+}
+
+bool is_ever_lossy(const std::function<bool(Time)>& gets_through) {
+  Sounder sounder;
+  for (Time now = 0s; now < 600s && !sounder.is_lossy(); now += timing::kTick) {
+    const auto sounding = sounder.tick(true, 100ms, now);
+    if (sounding && gets_through(now)) sounder.answered(*sounding, now);
+  }
+  return sounder.is_lossy();
+}
+
+TEST(Sounder, TellsHeavyLossFromLightLossAndFromCuts) {
+  const auto by_chance = [](unsigned percent) {
+    return [=](Time now) { return scramble(now.count()) % 100 < percent; };
+  };
+  EXPECT_TRUE(is_ever_lossy(by_chance(25)));
+  EXPECT_FALSE(is_ever_lossy(by_chance(60)));
+  EXPECT_FALSE(is_ever_lossy(by_chance(0)));
+  EXPECT_FALSE(is_ever_lossy([](Time now) { return now % 2400ms < 400ms; }));
 }
 
 TEST(Sounder, HoldsBackRecordsButNotTheProbesAheadOfThem) {

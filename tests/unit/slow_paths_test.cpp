@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/health/judge.hpp"
+#include "protocol/health/load_test.hpp"
 #include "protocol/health/paths.hpp"
 
 namespace tidelock::protocol::health {
@@ -27,6 +28,13 @@ TEST(StrayLossTest, ElsewhereItHidesNoHeavyLoss) {
   EXPECT_TRUE(is_slow_after(judge, 1, 170, 2 * kOnePacket, 5));
 }
 
+TEST(StrayLossTest, NamesAMachineOnlyIfItLasts) {
+  Judge judge;
+  EXPECT_FALSE(is_slow_after(judge, 5, 2 * kOnePacket, 0, 2));
+  EXPECT_FALSE(is_slow_after(judge, 7, 3 * kOnePacket, 0, 2));
+  EXPECT_TRUE(is_slow_after(judge, 1, 3 * kOnePacket, 0, 2));
+}
+
 TEST(StrayLossTest, KeepsNoMachineNamed) {
   Judge judge;
   EXPECT_TRUE(is_slow_after(judge, 6, 200, 0, 5));
@@ -49,6 +57,20 @@ TEST(StrayLossTest, IsNotMadeOfPacketsThatOvertakeEachOther) {
   };
   EXPECT_LE(loss_if(false), kOnePacket);
   EXPECT_GT(loss_if(true), 450);
+}
+
+TEST(ThinLinkTest, ToOneNeighbourGetsOneBurstOfALoadTest) {
+  LoadTest test;
+  test.start(0s);
+  std::array<std::size_t, 2> packets{};  // to each neighbour, of which the first answers none
+  for (Time now = 0s; now < 60s; now += 20ms) {
+    for (std::size_t left = test.tick(now); left > 0; --left) {
+      ++packets[test.turn() % 2];
+      if (test.turn() % 2 == 1) test.receive(test.packet(now), now + 1ms);
+    }
+  }
+  EXPECT_EQ(packets[0], 4U);
+  EXPECT_GT(packets[1], 400U);
 }
 
 TEST(ThinLinkTest, IsNotTakenForALateOne) {

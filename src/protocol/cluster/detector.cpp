@@ -43,7 +43,8 @@ Detector::Detector(std::size_t machines, MachineId self, Time now, Time streams_
       unheard_at_(since_),
       silent_(machines),
       forgotten_(machines),
-      full_(machines) {
+      full_(machines),
+      lately_full_(machines) {
   forgotten_.set(self);
 }
 
@@ -55,7 +56,8 @@ void Detector::grow(std::size_t machines, Time now) {
   stamps_.resize(machines, kLongPast);
   heard_.resize(machines, own_beat(now));
   since_.resize(machines, now);
-  resize_all(machines, unheard_at_, their_clock_, our_clock_, silent_, forgotten_, full_);
+  resize_all(machines, unheard_at_, their_clock_, our_clock_, silent_, forgotten_, full_,
+             lately_full_);
 }
 
 Heartbeat Detector::summary() const {
@@ -93,7 +95,7 @@ void Detector::receive(MachineId from, const Heartbeat& heartbeat, Time now) {
   const Stamps told(heartbeat);
   their_clock_[from] = std::max(their_clock_[from], told.sent);
   our_clock_[from] = std::max(our_clock_[from], told.limit);
-  if (full_.any() || heartbeat.full.any()) follow_full_paths(heartbeat, now);
+  if (full_.any() || lately_full_.any() || heartbeat.full.any()) follow_full_paths(heartbeat, now);
   std::transform(stamps_.begin(), stamps_.end(), heartbeat.ages.begin(), stamps_.begin(),
                  [told](Beat known, Beat age) { return std::max(known, told.at(age)); });
   std::transform(
@@ -111,7 +113,8 @@ void Detector::follow_full_paths(const Heartbeat& heartbeat, Time now) {
     if (forgotten_[machine] || told.at(heartbeat.ages[machine]) <= stamps_[machine]) continue;
     full_[machine] = machine < heartbeat.full.size() && heartbeat.full[machine];
     const Time age = (beat(now) - told.at(heartbeat.ages[machine])) * kBeat;
-    const bool has_queued = full_[machine] || full_[self_] || age > timing::kHarmless;
+    const bool has_queued = is_behind_full_path(machine) || lately_full_[machine] ||
+                            lately_full_[self_] || age > timing::kHarmless;
     if (has_queued) heard_[machine] = std::max(heard_[machine], next_due);
   }
 }
@@ -152,7 +155,23 @@ bool Detector::heard_directly(MachineId machine, Time now) {
   return true;
 }
 
+// The first queue grew before anybody knew of it, so the stamps from then get more time too.
+void Detector::remember_full_paths(Time now) {
+  if (full_.none()) {
+    if (now - any_full_at_ >= timing::kFullPathMemory) lately_full_.reset();
+    return;
+  }
+  if (lately_full_.none()) {
+    const Beat lag = beats(timing::kStampLag);
+    for (Beat& heard : heard_) heard = std::min(heard, own_beat(now)) + lag;
+    excused_until_ += lag;
+  }
+  lately_full_ |= full_;
+  any_full_at_ = now;
+}
+
 bool Detector::tick(Time now) {
+  remember_full_paths(now);
   const Beat current = own_beat(now);
   bool changed = false;
   for_each_machine(silent_, [&](MachineId machine) {

@@ -70,14 +70,15 @@ class Detector {
   Time just_slept(Time now) const { return now - woke_at_ < timing::kJustWoken ? slept_ : 0s; }
   void catch_up(Time clock, Time now);
   void follow_full_paths(const Heartbeat& heartbeat, Time now);
+  void remember_full_paths(Time now);
   void set_silent(MachineId machine, bool silent, Time now);
 
   const MachineId self_;
   const Time streams_vouch_for_;
-  Time offset_;               // of the shared clock, from the running time
-  Time lead_{};               // of the shared clock, over this machine's own
-  const Beat excused_until_;  // for a machine that nobody has heard from yet
-  Time hold_until_;           // no new suspicion before this
+  Time offset_;         // of the shared clock, from the running time
+  Time lead_{};         // of the shared clock, over this machine's own
+  Beat excused_until_;  // for a machine that nobody has heard from yet
+  Time hold_until_;     // no new suspicion before this
   Time woke_at_;
   Time slept_{};  // before woke_at_, and not yet made up by a jump
   Beat next_scan_ = 0;
@@ -93,6 +94,8 @@ class Detector {
   MachineSet silent_;
   MachineSet forgotten_;
   MachineSet full_;
+  MachineSet lately_full_;  // since none has been for kFullPathMemory
+  Time any_full_at_{};
 };
 
 }  // namespace tidelock::protocol::cluster

@@ -15,7 +15,7 @@ void try_bypass(SharedLink& shared, Transport& transport) {
 void repeat(SharedLink& shared, Now now, Transport& transport) {
   Link& link = *shared.link;
   // A full path loses packets too, and copies would only crowd out its connections.
-  if (link.bypass.peer_port() == 0 || link.is_behind_full_path()) return;
+  if (link.bypass.peer_port() == 0 || link.was_behind_full_path(now.running)) return;
   link.repeater.send(link.out, now.running, [&](Bytes piece) {
     transport.send_datagram(shared.id, link.bypass.peer_port(), piece);
   });

@@ -19,7 +19,10 @@ constexpr std::uint32_t kLeastDelayUs = 20'000;
 constexpr std::uint32_t kLeastQueueUs = 200;
 constexpr Thousandths kLeastLoss = 30;
 constexpr Thousandths kLossByChance = 25;  // in a period with many packets
-constexpr Thousandths kHeavyLoss = 120;    // which chance does not make of a few percent
+// Under this, a figure rests on a handful of packets. It must outlast the periods that lost them.
+constexpr Thousandths kClearLoss = 70;
+constexpr int kPeriodsOfLightLoss = 8;
+constexpr Thousandths kHeavyLoss = 120;  // which chance does not make of a few percent
 constexpr Thousandths kHalf = 500;
 constexpr Thousandths kQuarter = 250;
 constexpr std::uint32_t kLeastCrowdKbit = 2000;  // a crowd that only waits sends less
@@ -98,7 +101,7 @@ Symptom delay(const Evidence& evidence) {
 }
 
 // A period has too few packets to give a rate. A short cut gives a high one, in a single period.
-Symptom loss(const Evidence& evidence) {
+Symptom loss(const Evidence& evidence, int lossy_periods) {
   const Slowness found = compare(kLoss, evidence, &Vitals::loss);
   // Several lossy machines raise everybody's first figure, but not this one.
   const Slowness best = compare(kLoss, evidence, &Vitals::loss_on_better_half);
@@ -108,19 +111,21 @@ Symptom loss(const Evidence& evidence) {
                           exceeds({kLoss, found.figure, usual}, kHeavyLoss, kTimesWorse);
   const std::uint32_t by_chance =
       std::max(found.typical == 0 ? 1U : 2U, evidence.paths.received * kLossByChance / 1000);
+  const bool is_sure = found.figure >= kClearLoss || lossy_periods >= kPeriodsOfLightLoss;
   return {found, can_blame_paths(evidence) && evidence.paths.missed > by_chance,
-          stands_out && best.figure >= kLeastLoss / 2,
+          stands_out && is_sure && best.figure >= kLeastLoss / 2,
           evidence.paths.missed > 0 && exceeds(found, kLeastLoss / 2, 2)};
 }
 
 // Those that could explain later ones come first.
-std::array<Symptom, 6> symptoms(const Evidence& evidence, Thousandths least_packet_cost) {
+std::array<Symptom, 6> symptoms(const Evidence& evidence, Thousandths least_packet_cost,
+                                int lossy_periods) {
   return {lost_time(compare(kQuota, evidence, &Vitals::quota), evidence.is_held_up),
           lost_time(compare(kStops, evidence, &Vitals::stops), true),
           other_work(evidence, least_packet_cost),
           bandwidth(evidence),
           delay(evidence),
-          loss(evidence)};
+          loss(evidence, lossy_periods)};
 }
 
 }  // namespace
@@ -137,9 +142,10 @@ void Judge::end_period(const Evidence& evidence) {
   }
   // A stop makes its period long, but one stop alone must not name a machine.
   const int weight = evidence.length >= kPeriod * 3 / 2 ? 2 : 1;
+  lossy_periods_ = evidence.own.loss >= kLeastLoss ? lossy_periods_ + 1 : 0;
   Slowness found;
   ++calm_periods_;
-  for (const Symptom& symptom : symptoms(evidence, least_packet_cost_)) {
+  for (const Symptom& symptom : symptoms(evidence, least_packet_cost_, lossy_periods_)) {
     History& history = histories_[number_of(symptom.slowness.cause)];
     for (int i = 0; i < weight; ++i) history = (history << 1).set(0, symptom.shows);
     if (symptom.slowness.cause == slowness_.cause && symptom.lingers) calm_periods_ = 0;

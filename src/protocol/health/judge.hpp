@@ -32,7 +32,8 @@ class Judge {
 
   std::array<History, number_of(Slowness::Cause::kLoss) + 1> histories_;  // by cause
   Slowness slowness_;
-  int calm_periods_ = 0;  // in a row
+  int calm_periods_ = 0;   // in a row
+  int lossy_periods_ = 0;  // in a row
   int calm_periods_wanted_ = 0;
   int times_named_at_work_ = 0;
   Thousandths least_packet_cost_ = 0;  // of its cores' time, for when the neighbours have gone idle

@@ -31,7 +31,10 @@ std::size_t LoadTest::tick(Time now) {
       end(!has_passed, now);
       return 0;
     }
-    if (!has_passed) --sent;
+    if (!has_passed) {
+      --sent;
+      ++failed_bursts_;
+    }
   }
   round_trips_.clear();
   ++burst_;
@@ -48,6 +51,7 @@ void LoadTest::receive(const LoadPacket& answer, Time arrived) {
 
 void LoadTest::end(bool failed, Time now) {
   bursts_sent_.reset();
+  failed_bursts_ = 0;
   is_second_try_ = false;
   ended_at_ = now;
   failed_ = failed;

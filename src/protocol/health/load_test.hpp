@@ -29,8 +29,10 @@ class LoadTest {
 
   // Does nothing during a test, or soon after one.
   void start(Time now);
-  // Returns how many packets to send now. Each burst goes to the next neighbour.
+  // Returns how many packets to send now.
   std::size_t tick(Time now);
+  // Which neighbour is to get them. It leaves one whose path has failed, since that may be full.
+  std::size_t turn() const { return failed_bursts_; }
   LoadPacket packet(Time now) const { return {.stamp = stamp_of(now), .burst = burst_}; }
   void receive(const LoadPacket& answer, Time arrived);
 
@@ -44,6 +46,7 @@ class LoadTest {
   std::uint16_t burst_ = 0;                 // counts on through all tests
   Time sent_at_{};
   std::vector<Time> round_trips_;  // of the present burst
+  std::size_t failed_bursts_ = 0;
   bool is_second_try_ = false;
   std::optional<Time> ended_at_;
   bool failed_ = false;

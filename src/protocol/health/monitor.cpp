@@ -45,7 +45,7 @@ bool Monitor::tick() {
   const Time now = clock_();
   for (std::size_t left = load_test_.tick(now); left > 0; --left) {
     const LoadPacket packet = load_test_.packet(clock_());
-    send_(load_test_peers_[packet.burst % load_test_peers_.size()], wire::bytes_of(packet));
+    send_(load_test_peers_[load_test_.turn() % load_test_peers_.size()], wire::bytes_of(packet));
   }
   return !period_began_ || now - *period_began_ >= kPeriod;
 }

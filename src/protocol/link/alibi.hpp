@@ -12,10 +12,6 @@ namespace tidelock::protocol {
 
 class Alibi {
  public:
-  // In a row. The slowest sound path passes them before a link that has lost its excuse complains.
-  static constexpr int kTrials = 5;
-  static_assert(kTrials * timing::kTrialLimit < timing::kStallLimit + timing::kTrialsTake);
-
   void need(Time now) {
     if (now - needed_at_ >= timing::kStallLimit) proved_at_ = now;
     needed_at_ = now;

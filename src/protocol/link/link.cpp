@@ -18,7 +18,9 @@ void Link::connected(Now now) {
 
 void Link::set_behind_full_path(bool is_behind, Time running) {
   behind_full_path_ = is_behind;
-  if (is_behind) stuck_.excuse_by_work(running);
+  if (!is_behind) return;
+  behind_full_path_at_ = running;
+  stuck_.excuse_by_work(running);
 }
 
 void Link::flush(Now now, bool lacks_no_end) {

@@ -91,17 +91,20 @@ class Link {
   }
   // It has carried something, however little. Behind a full path, no more can be asked of it.
   void stirred(Time running) {
-    if (behind_full_path_) moved(running);
+    if (was_behind_full_path(running)) moved(running);
     stuck_.stirred(running);
   }
   // Says in each tick whether a full path explains its delays: see PathLoad.
   void set_behind_full_path(bool is_behind, Time running);
-  bool is_behind_full_path() const { return behind_full_path_; }
+  bool was_behind_full_path(Time running) const {
+    return behind_full_path_ || running - behind_full_path_at_ < timing::kFullPathMemory;
+  }
   // Says in each tick whether its records are to wait: see Sounder.
   void hold_back(bool holds) {
     answer_due_ |= out.is_held_back() && !holds;  // so that they leave
     out.hold_back(holds);
   }
+  void set_lossy(bool is_lossy) { stuck_.set_lossy(is_lossy); }
   bool is_stalled(Now now) const {
     return stalled_since_ && now.running - *stalled_since_ >= timing::kProbeEvery;
   }
@@ -148,6 +151,7 @@ class Link {
   bool crowded_ = false;
   bool peer_crowded_ = false;
   bool behind_full_path_ = false;
+  Time behind_full_path_at_ = kLongAgo;
 
   bool end_unsealed_ = false;
   std::uint64_t last_end_ = 0;  // the sequence number of the last frame that has come with one

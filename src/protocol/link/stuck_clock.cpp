@@ -6,6 +6,7 @@ namespace tidelock::protocol {
 namespace {
 
 constexpr int kAnswersAfterLongWait = 3;  // in time and in a row, after the one that ended it
+constexpr int kAnswersOnLossyPath = 32;
 
 }  // namespace
 
@@ -23,7 +24,8 @@ void StuckClock::answered_in_time(Time now, bool crowded) {
   if (!wait_) return;
   if (is_late(now)) wait_->answered_at = now;
   const bool was_long = now - std::exchange(wait_->unanswered_since, now) >= timing::kLease;
-  wait_->answers_wanted = was_long ? kAnswersAfterLongWait : wait_->answers_wanted - 1;
+  const int run = is_lossy_ ? kAnswersOnLossyPath : kAnswersAfterLongWait;
+  wait_->answers_wanted = was_long ? run : wait_->answers_wanted - 1;
   if (wait_->answers_wanted <= 0 || crowded) wait_.reset();
 }
 

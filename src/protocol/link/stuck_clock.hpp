@@ -21,6 +21,8 @@ class StuckClock {
   // `crowded` says whether either end is.
   void answered_in_time(Time now, bool crowded);
   void answered_late(Time now, bool crowded);
+  // A path that is known to lose most packets needs many more answers to end a long wait.
+  void set_lossy(bool is_lossy) { is_lossy_ = is_lossy; }
   // The link has carried something.
   void stirred(Time now) {
     if (wait_) wait_->stirred_at = now;
@@ -45,6 +47,7 @@ class StuckClock {
   };
 
   std::optional<Wait> wait_;
+  bool is_lossy_ = false;
 };
 
 }  // namespace tidelock::protocol
