@@ -22,10 +22,10 @@ void spoil_accounts(Target& target) {
   }
 }
 
-bool holds(Memory& memory, std::span<const Run> runs, Bytes value) {
-  std::vector<std::byte> found(value.size());
-  return !runs.empty() && memory.load(runs, found.data()) == Memory::Result::kDone &&
-         std::ranges::equal(found, value);
+bool shows_next_store(Memory& memory, const Gatekeeper::Interrupted& write) {
+  std::vector<std::byte> found(write.value.size());
+  return !write.next.empty() && memory.load(write.next, found.data()) == Memory::Result::kDone &&
+         write.is_shown_by(found);
 }
 
 Epoch* seated_at(const Target& target, std::size_t seat) {
@@ -83,7 +83,7 @@ void Server::take_gate(Target& target, std::size_t dead) {
     for (const Run& run : write->written) record(gate.occupant(), std::nullopt, run);
     if (!std::ranges::all_of(write->next, [&](const Run& run) { return is_within(target, run); })) {
       spoil_accounts(target);
-    } else if (holds(*target.memory, write->next, write->value)) {
+    } else if (shows_next_store(*target.memory, *write)) {
       for (const Run& run : write->next) record(gate.occupant(), std::nullopt, run);
     }
   }
@@ -196,12 +196,12 @@ void Server::offer_seats(Target& target) {
 void Server::open_shut_gates() {
   for (; !shut_.empty(); shut_.pop_front()) {
     Target& target = shut_.front();
-    if (target.seats_wanted) offer_seats(target);
+    if (target.seats_wanted && !target.is_aliased) offer_seats(target);
     LockQueue& lock = target.lock;
     const bool strangers = lock.holding() > target.seated.size() || !target.unsure.empty() ||
-                           first_asked_for_overlap(target) != nullptr;
+                           target.is_aliased || first_asked_for_overlap(target) != nullptr;
     const bool queue = lock.waiting() > 0;
-    const bool is_simple = target.is_simple() && target.asked_again.empty();
+    const bool is_simple = target.is_simple() && target.asked_again.empty() && !target.is_aliased;
     const Stretch for_engine = is_simple ? Stretch() : only_for_engine(target);
     target.may_have_written |= for_engine.begin != Stretch::everything().begin;
     target.gate->open({
