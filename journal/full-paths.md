@@ -30,3 +30,7 @@ Both make answers late. A full path keeps moving new bulk bytes, and a sick one 
 | `SO_MAX_PACING_RATE`, or a clamped window | Not built. A long gap that pacing has begun cannot be cut short, and a window that was offered cannot be taken back |
 | A lull for the whole job, by the shared clock | Not built. It idles links whose queues are short |
 | **Each link holds back while datagrams find its path late** | It adds no verdict. A healthy host keeps its excuse while any bytes flow, and goes on once its queue is shorter than a lease |
+
+At first a path lost all its allowances 4 s after its bulk was held back, just before its queue filled again. That took `full-link` on 16 machines to 10 failures in 400 seeds, all false silences. Those that we traced had a flood of repeated frames. So the allowance for silence, and the ban on copies, now last 8 s longer.
+Patience with dials must not: in 43 of 200 seeds it kept a connection that had backed off until its link complained.
+Letting the excuse last longer too was rejected, since a sick host would stay for that long again.

@@ -71,7 +71,7 @@ Two failures stay, and `test_heavy_loss_holds_nobody_up_for_long` expects each, 
 - **A call can block for over 5 s at 20%.** It waits for TCP's timers and new dials, behind an epoch that does so too. Two seeds in three give links no datagram port, and so repeat no frames.
   Of 5,000 seeds, 1 blocked at 20% and 9 at 30%. With `--bypass`, none did.
 - **A host that loses half of its packets stayed in the job** in 2 of 3,000 seeds of `lossy-path`. Both had `--expel-after 12`. The host was named in 6 s, epochs went on, and each stuck link recovered in under 3 s from its complaint.
-  Expelling it for its loss alone would let advice end a machine.
+  Expelling it for its loss alone would let advice end a machine. [Soundings](bugs/lossy_pair.md) have since cut that tail.
 
 ## Real processes
 

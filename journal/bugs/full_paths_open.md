@@ -1,3 +1,6 @@
 # Full paths: what is still open
 
-A tester (a model) found this, in trying to break [the fix for full links](full_link.md). A host that loses 50% of its packets with 1 MiB under way stayed for 26 to 101 s, in place of 17. Its own bytes make its path count as full, until they run out.
+Testers (models) saw these in trying to break [the fix for full links](full_link.md). They have no cases, and no fix has been tried.
+
+- `--join` and `tidelock status` got no answer from a host behind a full link of 1 Mbit/s with a queue of 2 s.
+- The log can say that a link "is full at 0.0 Mbit/s". The figure counts only what was acted on in the last second.

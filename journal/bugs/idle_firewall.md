@@ -11,6 +11,8 @@ A tester of the core (a model) found that this took 127 probes, or six minutes, 
 
 That left the pair's other lifeline to outlast a cut, but it was not probed, so a firewall had long forgotten it. A tester of membership (a model) showed that a crash in a cut of 6 s then passed for silence, and the survivor of two failed.
 The higher machine now probes its lifeline after 15 idle seconds, and gives up only after six minutes. A firewall that forgets within 15 s plus the length of the cut still hides such a crash.
+No rate of probes helps once the cut alone outlasts the firewall's memory, as in `crash_behind_cut quick`. Every process of the crashed machine has gone, so only its kernel could speak, by refusing a new connection.
+A firewall that rejects sends the same packet for a live machine. Taking that for a crash would let both halves of a job go on, so we did not build it.
 
 Probing every lifeline from both ends, every 2 s, took 11.6 packets a second from each machine, and broke the limit in `test_heartbeats`. Probing from the dialler alone, every 3 s, took 5.8, which was still too many.
 

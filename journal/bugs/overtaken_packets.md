@@ -6,6 +6,6 @@
 
 At first it only made up for the next gap. The last gaps of a burst of delay then stayed, and one figure was 9.3% in place of 3.3%.
 
-In `joins-in-delay`, a healthy machine is still named in 1 of 800 seeds, where it was about 1 in 100. In that one, it had lost about 3% by chance on a network that loses 1%.
+In `joins-in-delay`, a healthy machine was then named in 1 of 800 seeds, where it had been about 1 in 100. That was [loss by chance](loss_by_chance.md).
 
 The test is `StrayLossTest.IsNotMadeOfPacketsThatOvertakeEachOther`. The seed had lost its story to another change just before this one.

@@ -121,8 +121,15 @@ def test_a_death_that_was_never_gossiped_is_known_everywhere_after_the_expulsion
 @pytest.mark.parametrize("machines", [3, 12])
 @pytest.mark.parametrize("sickness", ["late-path", "lossy-path", "thin-path"])
 def test_a_machine_that_cannot_carry_epochs_is_expelled_and_no_other(mpi, sickness, machines):
-    output = simulate(mpi, sickness, "--machines", machines, "--seeds", 100)
-    assert figure(output, "sick machine expelled after, s", "mean") < 15
+    for seeds in 25, 100:
+        output = simulate(mpi, sickness, "--machines", machines, "--seeds", seeds)
+        assert figure(output, "sick machine expelled after, s", "mean") < 15
+
+
+@pytest.mark.unsanitized
+def test_no_lucky_spell_keeps_a_machine_that_loses_half_its_packets(mpi):
+    output = simulate(mpi, "lossy-path", "--machines", 3, "--loss", 50, "--seeds", 1000)
+    assert figure(output, "sick machine expelled after, s", "most") < 55
 
 
 @pytest.mark.parametrize("machines", [5, 16])

@@ -52,7 +52,7 @@ bool Monitor::tick() {
 
 bool Monitor::has_sound_path() {
   const std::lock_guard lock(mutex_);
-  return !loses_too_much_ && late_periods_ * kPeriod < timing::kLongestStarving;
+  return !loses_too_much_ && late_periods_ * kPeriod < timing::kPairBound;
 }
 
 Slowness Monitor::end_period(const Surroundings& surroundings) {

@@ -37,7 +37,7 @@ std::optional<std::uint64_t> Dialer::dial_if_due(const Link& link, bool connecte
   // Behind a full path TCP times out all the time. A new connection would cross the queue twice
   // before it carried anything, and lose what the old one has under way.
   const bool may_be_queueing =
-      link.was_behind_full_path(now) &&
+      link.is_behind_full_path() &&
       ((connected && now - since < timing::kSilenceLimit) ||
        (dialed_at_ > adopted_at_ && now - dialed_at_ < timing::kHandshakeLimit));
   const bool is_due = !may_be_queueing && is_urgent();

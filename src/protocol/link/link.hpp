@@ -91,13 +91,14 @@ class Link {
   }
   // It has carried something, however little. Behind a full path, no more can be asked of it.
   void stirred(Time running) {
-    if (was_behind_full_path(running)) moved(running);
+    if (behind_full_path_) moved(running);
     stuck_.stirred(running);
   }
   // Says in each tick whether a full path explains its delays: see PathLoad.
   void set_behind_full_path(bool is_behind, Time running);
+  bool is_behind_full_path() const { return behind_full_path_; }
   bool was_behind_full_path(Time running) const {
-    return behind_full_path_ || running - behind_full_path_at_ < timing::kFullPathMemory;
+    return running - behind_full_path_at_ < timing::kFullPathMemory;
   }
   // Says in each tick whether its records are to wait: see Sounder.
   void hold_back(bool holds) {
