@@ -20,4 +20,5 @@
 
 **Still open.** At 40%, which is the threshold, a host may stay or go. Calls can wait for over 5 s at such losses.
 
-**Tests.** `cases/links/lossy_pair`, `cases/network/sick_host lossy large`, `test_no_lucky_spell_keeps_a_machine_that_loses_half_its_packets`, and `Sounder` in `unit/full_path_test.cpp`.
+**Tests.** `cases/links/lossy_pair`, `test_no_lucky_spell_keeps_a_machine_that_loses_half_its_packets`, and `Sounder` in `unit/full_path_test.cpp`.
+By hand, `LOSS=50 network/sick_host.sh BIN lossy large` ended in 11 to 35 s in 20 runs, and in 42 to 51 s in 10 on overloaded cores. That is too near its limit of 50 s for the suite.

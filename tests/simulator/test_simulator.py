@@ -341,10 +341,11 @@ def test_slow_machines_alone_are_named_within_10_seconds_until_they_recover(mpi,
     [("lossy-path", 40, 30, "has not been expelled"), ("slow", 42, 400, "has been blocked")],
 )
 def test_heavy_loss_holds_nobody_up_for_long(mpi, scenario, percent, seeds, complaint):
-    """These losses make common what is rare at 50% and at 20%."""
-    options = ["--machines", 3, "--loss", percent, "--seeds", seeds]
-    run = mpi.spawn(mpi.program("simulator/simulator"), scenario, *options)
-    assert complaint not in run.wait(timeout=900, check=False).stdout
+    """Few seeds block a call, so it goes on until a set of them does."""
+    for first in range(1, 20 * seeds, seeds):
+        options = ["--machines", 3, "--loss", percent, "--seed", first, "--seeds", seeds]
+        run = mpi.spawn(mpi.program("simulator/simulator"), scenario, *options)
+        assert complaint not in run.wait(timeout=900, check=False).stdout
 
 
 @pytest.mark.unsanitized
