@@ -9,6 +9,6 @@
 | The only witness is firewalled, or beyond the full uplink | Full machines were never tried | They are, after 1 s |
 | Two hosts are behind the full link | A load test's bursts went to each neighbour in turn, so a good neighbour kept it going. They took up to half of the link, and kept its queue from draining | Bursts stay with a neighbour until one fails |
 
-A run of 5 trials was tried first. At 25% it still failed 3 of 3 runs.
+The fixes are in `14fe1065` and `5888caa9`. A run of 5 trials was tried first. At 25% it still failed 3 of 3 runs.
 
 **Test.** `cases/links/failed_alibi`, and `ThinLinkTest.ToOneNeighbourGetsOneBurstOfALoadTest`.

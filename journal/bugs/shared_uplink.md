@@ -4,7 +4,7 @@
 
 **Cause.** Only a link with a full end was excused, and neither end of that pair was full.
 
-**Fix.** While any machine is full, a late link is excused for as long as answers still come and both ends pass trials with somebody. A machine whose neighbours all lie beyond the uplink tries the full machines, since one end of the bulk is on its side.
+**Fix** (`14fe1065`). While any machine is full, a late link is excused for as long as answers still come and both ends pass trials with somebody. A machine whose neighbours all lie beyond the uplink tries the full machines, since one end of the bulk is on its side.
 Excusing every link while any machine is full was rejected: a cut pair would have been found after 28 s in place of 8.
 
 **Cost.** While some other machine is full, a late or lossy host stays up to 8 s longer.

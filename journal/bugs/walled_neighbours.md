@@ -4,7 +4,7 @@
 
 **Cause.** Trials went only to live neighbours, and counted only for the dialler. Both ends of the stuck pair got the lowest grade, and the later host went.
 
-**Fix.** Each end also tries a few strangers, and the other end. A machine that answers a run of 8 outranks one that can only make such a run.
+**Fix** (`14fe1065`). Each end also tries a few strangers, and the other end. A machine that answers a run of 8 outranks one that can only make such a run.
 
 Having the walled host dial the link itself was rejected. It would stay in the job, and each new peer would first wait for a complaint.
 
