@@ -125,6 +125,8 @@ inline constexpr Time kStallLimit = 8s;       // for a stream between two machin
 inline constexpr Time kLongestCrowding = 20s;
 // And a link behind a full path may carry nothing for this long, so that it gets three dials.
 inline constexpr Time kLongestStarving = kSilenceLimit + 2 * kHandshakeLimit;
+// A path whose bulk was held back has drained, and is about to fill again.
+inline constexpr Time kFullPathMemory = 8s;
 // For one trial of a new connection, which takes two round trips.
 inline constexpr Time kTrialLimit = 2 * kLease;
 inline constexpr Time kTrialsTake = 1s;  // from a complaint until their results are known
@@ -150,6 +152,10 @@ inline constexpr Time kDetourAfter = kStallLimit + 1s;
 inline constexpr Time kOldEpoch = 3s;
 static_assert(kOldEpoch < kLeastExpelAfter && kStuckAfter + kSilenceLimit < kBound);
 static_assert(kHarmless < kPauseLimit && kPauseLimit < kBound);
+
+// After a silence has held up a lock's queue, a waiter keeps its place for this long unheard.
+inline constexpr Time kAnswerWait = 600ms;
+static_assert(kSilenceLimit + 2 * (kAnswerWait + 2 * kTick) < kBound);
 
 // A machine that wakes, and finds that the others have run on.
 inline constexpr Time kLongestHold = 2s;  // of new suspicions

@@ -121,8 +121,15 @@ def test_a_death_that_was_never_gossiped_is_known_everywhere_after_the_expulsion
 @pytest.mark.parametrize("machines", [3, 12])
 @pytest.mark.parametrize("sickness", ["late-path", "lossy-path", "thin-path"])
 def test_a_machine_that_cannot_carry_epochs_is_expelled_and_no_other(mpi, sickness, machines):
-    output = simulate(mpi, sickness, "--machines", machines, "--seeds", 100)
-    assert figure(output, "sick machine expelled after, s", "mean") < 15
+    for seeds in 25, 100:
+        output = simulate(mpi, sickness, "--machines", machines, "--seeds", seeds)
+        assert figure(output, "sick machine expelled after, s", "mean") < 15
+
+
+@pytest.mark.unsanitized
+def test_no_lucky_spell_keeps_a_machine_that_loses_half_its_packets(mpi):
+    output = simulate(mpi, "lossy-path", "--machines", 3, "--loss", 50, "--seeds", 1000)
+    assert figure(output, "sick machine expelled after, s", "most") < 55
 
 
 @pytest.mark.parametrize("machines", [5, 16])
@@ -190,11 +197,12 @@ def test_the_last_few_find_each_other_where_new_paths_take_seconds_to_open(mpi):
     require("bystanders" not in output, output)
 
 
-@pytest.mark.parametrize("victims", [1, pytest.param(3, marks=KNOWN_ISSUE)])
-def test_faults_in_a_row_hold_no_call_up_for_over_5_s(mpi, victims):
-    output = simulate(mpi, "in-a-row", "--machines", 6, "--victims", victims, "--seeds", 20)
+@pytest.mark.parametrize("victims, gap", [(1, 3), (3, 3), (3, 2), (3, 1)])
+def test_faults_in_a_row_hold_no_call_up_for_over_5_s(mpi, victims, gap):
+    options = ["--machines", 6, "--victims", victims, "--pause", gap, "--seeds", 20]
+    output = simulate(mpi, "in-a-row", *options)
     assert figure(output, "reclaims") > 0
-    require(figure(output, "longest call, s", "most") < 5, output)
+    assert figure(output, "longest call, s", "most") < 5, output
 
 
 @pytest.mark.parametrize("machines", [64, pytest.param(65, marks=KNOWN_ISSUE)])
@@ -334,10 +342,11 @@ def test_slow_machines_alone_are_named_within_10_seconds_until_they_recover(mpi,
     [("lossy-path", 40, 30, "has not been expelled"), ("slow", 42, 400, "has been blocked")],
 )
 def test_heavy_loss_holds_nobody_up_for_long(mpi, scenario, percent, seeds, complaint):
-    """These losses make common what is rare at 50% and at 20%."""
-    options = ["--machines", 3, "--loss", percent, "--seeds", seeds]
-    run = mpi.spawn(mpi.program("simulator/simulator"), scenario, *options)
-    assert complaint not in run.wait(timeout=900, check=False).stdout
+    """Few seeds block a call, so it goes on until a set of them does."""
+    for first in range(1, 20 * seeds, seeds):
+        options = ["--machines", 3, "--loss", percent, "--seed", first, "--seeds", seeds]
+        run = mpi.spawn(mpi.program("simulator/simulator"), scenario, *options)
+        assert complaint not in run.wait(timeout=900, check=False).stdout
 
 
 @pytest.mark.unsanitized
