@@ -61,6 +61,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [early-copies](early-copies.md) | Their safe successor, and a worker that keeps the core |
 | [crowds](crowds.md) | Relays for a target that a thousand machines want |
 | [full-paths](full-paths.md) | Telling a full path from a sick one |
+| [turns-of-aliases](turns-of-aliases.md) | Windows of two ranks over the same bytes take turns |
 
 ## Membership and worlds
 
@@ -98,6 +99,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [deciding-a-drop](deciding-a-drop.md) | Deciding a drop before the folder is touched |
 | [making-a-list-again](making-a-list-again.md) | Making a lost list again |
 | [proving-a-shared-folder](proving-a-shared-folder.md) | Proving that every host sees the present folder |
+| [recorders](recorders.md) | Recorders: what outlasts a checkpoint's list |
 
 ## The MPI library
 
@@ -135,6 +137,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [old-systems](old-systems.md) | Building on the systems that clusters run |
 | [bad-hosts-in-ensembles](bad-hosts-in-ensembles.md) | Bad hosts in an ensemble |
 | [done-on-proof](done-on-proof.md) | A member is done only on proof |
+| [end-on-proof](end-on-proof.md) | A machine ends only when its output is accounted for |
 
 ## Measurements
 
@@ -210,6 +213,10 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [names](names.md) | Old names and their replacements |
 | [lost-commits](lost-commits.md) | Hashes that the journal names and the history lacks |
 | [testers-of-0.5.0](checks/testers-of-0.5.0.md) | Testers' trials of 0.5.0 and of its fixes |
+| [leads-in-messages](checks/leads-in-messages.md) | Testers' leads in messages, Fortran and Python |
+| [testers-of-later-fixes](checks/testers-of-later-fixes.md) | Testers' trials of the later fixes |
+| [unexplained](checks/unexplained.md) | Membership: what was seen once, or only suspected |
+| [weaker-promises](weaker-promises.md) | Where the manual promises less than it did |
 
 ## Bugs
 
@@ -245,6 +252,11 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [dead_newcomer_turn](bugs/dead_newcomer_turn.md) | A window's turn never passed after a respawned rank had died |
 | [exec_in_place](bugs/exec_in_place.md) | An `exec` went unnoticed if the stack did not move |
 | [overtaken_writer](bugs/overtaken_writer.md) | One pause made readers wait 4 s for each of a writer's nested locks |
+| [alias_convoy](bugs/alias_convoy.md) | Each aliased window in the line cost a round trip |
+| [overtaken_test_race](bugs/overtaken_test_race.md) | The test of an overtaken rank's deadlock failed by chance |
+| [starving_threads](bugs/starving_threads.md) | Threads' overlapping epochs starved `MPI_Win_lock_all` |
+| [stopped_waiter](bugs/stopped_waiter.md) | Threads were held back for a waiter that had stopped |
+| [waits_in_a_row](bugs/waits_in_a_row.md) | Waits for silent machines added up |
 
 ### Late or repeated writes
 
@@ -340,6 +352,11 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [srun_quick_exit](bugs/srun_quick_exit.md) | Under `srun`, `_exit(0)` after `MPI_Finalize` lost the last save |
 | [unreachable_owner](bugs/unreachable_owner.md) | A job that could not reach a living one took its checkpoint folder |
 | [untouched_blocks](bugs/untouched_blocks.md) | Blocks that were not yet filled did not count against the memory |
+| [data_limit](bugs/data_limit.md) | Under `ulimit -d`, a save aborted the engine |
+| [drop_leaves_witness](bugs/drop_leaves_witness.md) | A drop whose rank died left its copies trusted |
+| [joiner_sees_copy](bugs/joiner_sees_copy.md) | A host joined although it saw a copy of the folder |
+| [purged_subfolder](bugs/purged_subfolder.md) | No save was written once the empty `writer-` subfolder had been deleted |
+| [scattered_last_losses](bugs/scattered_last_losses.md) | Three scattered losses during the last writes failed a job |
 
 ### Network and membership
 
@@ -378,6 +395,15 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [sick_beside_full](bugs/sick_beside_full.md) | A sick host hid behind its peer's full path |
 | [walled_newcomers](bugs/walled_newcomers.md) | Two hosts behind a firewall got a healthy host expelled |
 | [asker_waits_for_probe](bugs/asker_waits_for_probe.md) | Two rare faults in a storm of respawns |
+| [failed_alibi](bugs/failed_alibi.md) | Poor but allowed paths failed their trials |
+| [loss_by_chance](bugs/loss_by_chance.md) | A handful of lost packets named a healthy machine |
+| [lossy_pair](bugs/lossy_pair.md) | Heavy loss hid behind full paths and lucky spells |
+| [no_witness](bugs/no_witness.md) | A sick host stayed while all its neighbours were full |
+| [ranks_before_tables](bugs/ranks_before_tables.md) | The directory showed ranks before the tables had them |
+| [shared_uplink](bugs/shared_uplink.md) | A pair that shared a full uplink passed for sick |
+| [sick_with_bulk](bugs/sick_with_bulk.md) | A sick host's own transfers excused it |
+| [unheard_death](bugs/unheard_death.md) | Only some machines heard of a death |
+| [walled_neighbours](bugs/walled_neighbours.md) | A host among firewalled neighbours was expelled in their place |
 
 ### Messages
 
@@ -393,7 +419,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [partition_unintroduced](bugs/partition_unintroduced.md) | A completed partitioned send did not arrive |
 | [partitioned_tags](bugs/partitioned_tags.md) | A rank grew with each tag of a partitioned request |
 | [shunned_late](bugs/shunned_late.md) | Postcards that had arrived were dropped |
-| [cancel_waits](bugs/cancel_waits.md) | The wait for a cancelled send is not local |
+| [cancel_waits](bugs/cancel_waits.md) | The wait for a cancelled send was not local |
 | [deaf_to_revoke](bugs/deaf_to_revoke.md) | Calls that were over at once never heard of a revocation |
 | [gives_up_again](bugs/gives_up_again.md) | In an ensemble, only the first rank that gave up was heard |
 | [late_credit](bugs/late_credit.md) | Sends within the promised buffering deadlocked |
@@ -422,6 +448,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [waitall_blind](bugs/waitall_blind.md) | A collective's two seconds of patience stood still, or stretched |
 | [earlier_collective](bugs/earlier_collective.md) | A failed collective failed an earlier, sound one |
 | [free_votes](bugs/free_votes.md) | `MPI_Comm_free` voted yes in the others' agreement |
+| [resting_hearer](bugs/resting_hearer.md) | An agreement waits for a rank that has left it |
 
 ### Other calls
 
@@ -452,6 +479,10 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [holder_scratch](bugs/holder_scratch.md) | A scratch file stayed when the only lock holder died in its close |
 | [seek-before-grant](bugs/seek-before-grant.md) | File calls read the size before a pending lock was granted |
 | [unfenced-file](bugs/unfenced-file.md) | A rank that had lost its lock, or been expelled, still changed files |
+| [far_creation](bugs/far_creation.md) | On NFS, a paused holder's creation followed the next holder's deletion |
+| [frozen_arbiter](bugs/frozen_arbiter.md) | A rank that woke with its frozen arbiter overwrote the next holder's record |
+| [polling_guest](bugs/polling_guest.md) | Polling a file did not advance a nonblocking collective read |
+| [reader_left_behind](bugs/reader_left_behind.md) | A holder unlocked before the others had done their parts of a collective read |
 
 ### File locks
 
@@ -521,6 +552,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [python_pool_death](bugs/python_pool_death.md) | A death in a pool of `mpi4py.futures` hung the job |
 | [python_polls_past_exit](bugs/python_polls_past_exit.md) | A worker's `sys.exit(2)` broke a master that polled |
 | [python_reduce_raises](bugs/python_reduce_raises.md) | A reduction of Python objects hangs if its operation raises |
+| [python_window_subclass](bugs/python_window_subclass.md) | A subclass of `MPI.Win` that frees in `__del__` was never freed |
+| [python_young_objects](bugs/python_young_objects.md) | Python's requests swallowed signals, and took time for every young object |
 
 ### Starting a job
 
@@ -559,6 +592,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [guest_part](bugs/guest_part.md) | A nonblocking collective file call ignored another rank's lock |
 | [passing_shortage](bugs/passing_shortage.md) | Both copies stayed in one rack after a brief shortage of memory |
 | [stale_witness](bugs/stale_witness.md) | A restore gave a save that had been replaced |
+| [submitted_from_outside](bugs/submitted_from_outside.md) | A job that a rank submitted from the login node ran one rank |
 
 ### Ending a job
 
@@ -581,6 +615,10 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [outlived_by_joiners](bugs/outlived_by_joiners.md) | mpiexec failed a job that ran on elsewhere |
 | [python_killed_writer](bugs/python_killed_writer.md) | A handler alone excused a kill after MPI_Finalize |
 | [srun_survived](bugs/srun_survived.md) | Under srun, a survived death gives a status other than 0 |
+| [held_past_limit](bugs/held_past_limit.md) | A complete job was ended for its time limit |
+| [joined_cut](bugs/joined_cut.md) | A cut passed for the end of the hosts that had joined |
+| [rival_aborts](bugs/rival_aborts.md) | Rival aborts across a cut give different statuses |
+| [two_last_survivors](bugs/two_last_survivors.md) | Two last survivors failed a good job |
 
 ### Signals and suspension
 
@@ -600,6 +638,11 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [term_suspended](bugs/term_suspended.md) | `SIGTERM` killed stopped ranks, which could not save |
 | [term_twice_behind_env](bugs/term_twice_behind_env.md) | Ranks that were started through env got `SIGTERM` twice |
 | [uneven_resume](bugs/uneven_resume.md) | After Ctrl-Z and a hang-up, hosts resumed 10 s apart |
+| [joined_stop](bugs/joined_stop.md) | tidelock stop lost a job that ran on joined hosts |
+| [joined_suspension](bugs/joined_suspension.md) | A joined host's Ctrl-Z counted against the time limit |
+| [signals_to_joiners](bugs/signals_to_joiners.md) | Signals missed the hosts that had joined by themselves |
+| [unheard_resume](bugs/unheard_resume.md) | A host that was cut from mpiexec during Ctrl-Z was not resumed |
+| [wrapped_save_reported](bugs/wrapped_save_reported.md) | A rank that had saved was reported as killed |
 
 ### Input and output
 
@@ -618,6 +661,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [hangup_cuts_input](bugs/hangup_cuts_input.md) | A hangup cut the input, and the job succeeded |
 | [reserve_in_small_folder](bugs/reserve_in_small_folder.md) | The reserve for output filled a small folder |
 | [packet_input](bugs/packet_input.md) | Input from a socket of records was cut |
+| [slow_piped_input](bugs/slow_piped_input.md) | Piped input was several times slower |
+| [unheard_power_loss](bugs/unheard_power_loss.md) | A host lost power behind a cut, and the status was 0 |
 
 ### What ranks leave running
 
@@ -692,6 +737,13 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [printing-after-replacing-the-folder](bugs/printing-after-replacing-the-folder.md) | A prepare command cannot print after it replaces its folder |
 | [right-commands-were-refused](bugs/right-commands-were-refused.md) | Right commands were said to miss a program |
 | [stdout-emptied-through-a-link](bugs/stdout-emptied-through-a-link.md) | Another ensemble's output was emptied through a link |
+| [backup-restored-under-a-run](bugs/backup-restored-under-a-run.md) | A run went on in a backup that had taken its folder's place |
+| [check-passes-without-its-program](bugs/check-passes-without-its-program.md) | A check passed because its program was not found |
+| [link-to-own-log-removed](bugs/link-to-own-log-removed.md) | A link to a member's own log was removed |
+| [note-in-place-of-an-attempt](bugs/note-in-place-of-an-attempt.md) | A note in place of an archived attempt closed every machine |
+| [raised_limits](bugs/raised_limits.md) | A member's script could not raise ulimit -x |
+| [shared-lifeline-on-old-kernels](bugs/shared-lifeline-on-old-kernels.md) | On kernels before 5.6, a member's end would have killed its machine |
+| [unrecorded-members-called-done](bugs/unrecorded-members-called-done.md) | The last line counted members that could not be recorded |
 
 ### The guide and the ensemble
 
@@ -730,3 +782,4 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | | [postcards](paths/postcards.patch) | Messages straight between ranks | [postcards](postcards.md) |
 | Checkpoints | [checkpoint-parity](paths/checkpoint-parity.patch) | Parity in place of second copies | [checkpoints](checkpoints.md) |
 | | [disk-writers-and-own-pieces](paths/disk-writers-and-own-pieces.patch) | Writing several packs at once, and a shorter way to restore | [checkpoints-on-disk](checkpoints-on-disk.md) |
+| Fortran | [sizeof-in-header](paths/sizeof-in-header.patch) | `MPI_SIZEOF` in `mpif.h` | [bugs/fortran-missing-names](bugs/fortran-missing-names.md) |
