@@ -6,12 +6,16 @@
 
 **Cause.** The [list of freed room](file_limit_reuse.md) is private to the rank that reserved it.
 
-A tester (a model) showed that a plain ensemble meets it too: with 1 GiB, 30 of 40 members were done that each made and freed a window of 16 MiB.
+**Fix.** If rank 0 finds no room, the first of the window's ranks that has enough lends it, and gets it back. Borrowing before that was tried, and cut up room that larger windows needed.
 
-**Fix.** The machine's ranks share one list. Each stretch is one atomic word, so nobody waits for a stopped rank, and a dead one loses only what it had in hand.
+**What remains.** Room that a process outside the window holds, or a dead one, is out of reach, and so is a stretch that two ranks hold in parts. A list in the machine's shared page would have to stay whole when a rank dies while changing it.
 
-**A first fix** let another rank of the window lend its room. Room that a process outside the window held, or a dead one, stayed out of reach. Lending has been deleted.
+A tester (a model) showed that this takes only a plain ensemble: with 1 GiB, 30 of 40 members were done that each made and freed a window of 16 MiB. `windows/members_freed_windows` is expected to fail. The engine could keep the list, since it now hears of each block; that was not tried.
 
-**Cost.** Only under such a limit: each allocation reads the list's 64 KiB. It was not timed.
+**Cost.** Two more collectives, only where the call would have failed.
 
-**Tests.** `windows/file_limit_leaders` and `windows/members_freed_windows`.
+**Test.** `cases/epochs/file_limit_leaders`.
+
+**An attempt that was undone.** `e7f40101` kept freed room in [one list for the machine](../paths/shared-freed-room.patch), which passed these cases. A tester (a model) then ran out of room with windows that took 16% of the limit, and no fault.
+By reading, a rank that frees takes the neighbouring room out of the list while it merges, so another rank takes fresh room meanwhile. Rank 0 may also give room back after another rank's `MPI_Win_free` has returned.
+A next attempt must keep room visible at every step. `windows/freed_room_race` guards against the first fault.

@@ -6,14 +6,12 @@
 #include "base/format.hpp"
 #include "base/memory_limits.hpp"
 #include "base/pid_namespace.hpp"
-#include "wire/freed_room.hpp"
 
 namespace tidelock::engine {
 namespace {
 
 constexpr std::uint64_t kWholePages = 64 * 1024;  // on every system
 constexpr std::uint64_t kMailboxBytes = (sizeof(wire::Mailbox) / kWholePages + 1) * kWholePages;
-static_assert(sizeof(wire::FreedRoom) % kWholePages == 0);
 constexpr std::uint64_t kFirstMailbox = 16 << 20;
 // A slot's ranks take these in turn, as a process may still have an earlier one's memory mapped.
 constexpr std::uint64_t kHeapsPerSlot = 16;
@@ -21,8 +19,7 @@ constexpr std::uint64_t kHeapsPerSlot = 16;
 // The file is sparse, but `ulimit -f` applies to its size all the same.
 wire::Heaps plan_heaps(std::uint64_t ranks, std::uint64_t slots) {
   constexpr std::uint64_t kUnit = 4 << 20;
-  const std::uint64_t start =
-      (kFirstMailbox + ranks * kMailboxBytes + sizeof(wire::FreedRoom) + kUnit - 1) / kUnit * kUnit;
+  const std::uint64_t start = (kFirstMailbox + ranks * kMailboxBytes + kUnit - 1) / kUnit * kUnit;
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
   if (limit.rlim_cur < start) {

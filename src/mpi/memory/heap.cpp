@@ -12,7 +12,6 @@
 #include "mpi/core/error.hpp"
 #include "mpi/memory/forks.hpp"
 #include "mpi/port/channel.hpp"
-#include "wire/freed_room.hpp"
 
 namespace tidelock::mpi::memory {
 namespace {
@@ -21,6 +20,7 @@ using port::channel;
 
 auto& blocks = *new std::map<const std::byte*, const Block*>;
 std::uint64_t own_heap_used = 0;
+auto& given_back = *new std::map<std::uint64_t, std::uint64_t>;  // starts, by their ends
 
 Error no_memory(std::int64_t bytes) {
   return {MPI_ERR_NO_MEM, "{} bytes of memory cannot be had{}", bytes, memory_limits()};
@@ -40,22 +40,13 @@ std::optional<std::uint64_t> take_own(std::uint64_t pages) {
   return channel.mailbox->own_heap + std::exchange(own_heap_used, own_heap_used + pages);
 }
 
-// Null while offsets are ample, or if it cannot be mapped.
-wire::FreedRoom* freed_room() try {
-  if (!Block::are_offsets_scarce()) return nullptr;
-  constexpr std::uint64_t kBytes = sizeof(wire::FreedRoom);
-  const std::uint64_t offset = channel.page->heaps.start - kBytes;
-  if (!commit(channel.arena, offset, kBytes)) return nullptr;
-  static const auto& mapping = *new Mapping(channel.arena, offset, kBytes, Mapping::Use::kNeeded);
-  return mapping.as<wire::FreedRoom>();
-} catch (const std::system_error&) {
-  return nullptr;
-}
-
 std::optional<std::uint64_t> take_shared(std::uint64_t pages) {
-  wire::FreedRoom* room = freed_room();
-  if (const auto first = room != nullptr ? room->take(pages / page_bytes()) : std::nullopt)
-    return channel.page->heaps.shared_start + *first * page_bytes();
+  for (auto& [end, start] : given_back) {
+    if (end - start < pages) continue;
+    const std::uint64_t offset = std::exchange(start, start + pages);
+    if (start == end) given_back.erase(offset + pages);
+    return offset;
+  }
   return channel.page->take_shared(pages);
 }
 
@@ -106,10 +97,16 @@ std::optional<std::uint64_t> Block::reserve_spare(std::int64_t bytes) {
 bool Block::are_offsets_scarce() { return channel.page->heaps.are_offsets_scarce(); }
 
 void Block::give_back(std::uint64_t offset, std::int64_t bytes) {
-  wire::FreedRoom* room = freed_room();
-  if (bytes == 0 || room == nullptr) return;
-  room->give_back({(offset - channel.page->heaps.shared_start) / page_bytes(),
-                   whole_pages(bytes) / page_bytes()});
+  if (bytes == 0 || !are_offsets_scarce()) return;
+  const std::uint64_t end = offset + whole_pages(bytes);
+  if (const auto before = given_back.extract(offset)) offset = before.mapped();
+  const auto after = given_back.upper_bound(end);
+  given_back[after != given_back.end() && after->second == end ? after->first : end] = offset;
+}
+
+bool Block::has_freed_room(std::int64_t bytes) {
+  return std::ranges::any_of(
+      given_back, [&](const auto& room) { return room.first - room.second >= whole_pages(bytes); });
 }
 
 std::optional<std::uint64_t> Block::find(const void* address, std::int64_t bytes) {

@@ -26,8 +26,10 @@ class Block {
   static std::optional<std::uint64_t> reserve_spare(std::int64_t bytes);
   // Whether `ulimit -f` leaves so few offsets that they could run out. A machine's ranks agree.
   static bool are_offsets_scarce();
-  // Lets any rank reserve these shared bytes again. Nobody may have a Block of them any more.
+  // Lets this rank reserve these shared bytes again. Nobody may have a Block of them any more.
   static void give_back(std::uint64_t offset, std::int64_t bytes);
+  // Whether this rank could reserve so much of what it has given back.
+  static bool has_freed_room(std::int64_t bytes);
   // The arena offset of [address, address + bytes), if one of this process's Blocks holds it.
   static std::optional<std::uint64_t> find(const void* address, std::int64_t bytes);
 

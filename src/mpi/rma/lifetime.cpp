@@ -151,7 +151,7 @@ void give_back_offsets(Window& window) {
   window.block.reset();
   std::optional<Error> cut_off;
   attempt(cut_off, [&] { agree(*window.comm, 1); });
-  if (!cut_off && window.comm->rank() == 0) memory::Block::give_back(offset, bytes);
+  if (!cut_off && window.comm->rank() == window.lender) memory::Block::give_back(offset, bytes);
 }
 
 // After a failure a program may have no way to end its epochs properly.

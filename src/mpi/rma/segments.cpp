@@ -48,14 +48,14 @@ void forbid_gaps(const Block& block, const std::vector<Segment>& segments) {
   }
 }
 
-// Returns 0 if there is no room.
-std::uint64_t reserve_for_all(Comm& comm, std::int64_t bytes) {
+// Returns 0 if that rank finds no room.
+std::uint64_t reserve_at(Comm& comm, int rank, std::int64_t bytes) {
   std::uint64_t offset = 0;
   std::optional<Error> error;
-  if (comm.rank() == 0) {
+  if (comm.rank() == rank) {
     attempt(error, [&] { offset = Block::reserve(bytes, Block::Owner::kAllWhoMapIt); });
   }
-  return collective::bcast_value(comm, offset, 0);
+  return collective::bcast_value(comm, offset, rank);
 }
 
 }  // namespace
@@ -71,7 +71,13 @@ void share_memory(Window& window, std::size_t alignment) {
                                      static_cast<std::int64_t>(page_bytes()));
   const std::int64_t total = lay_out(window.segments, wishes, apart ? step : 1, apart ? kGap : 0);
 
-  const std::uint64_t offset = reserve_for_all(comm, total);
+  std::uint64_t offset = reserve_at(comm, 0, total);
+  if (offset == 0) {
+    const std::vector<int> have_room =
+        collective::allgather_value(comm, Block::has_freed_room(total) ? 1 : 0, comm.size());
+    window.lender = static_cast<int>(std::ranges::max_element(have_room) - have_room.begin());
+    offset = reserve_at(comm, window.lender, total);
+  }
   if (offset == 0) {
     throw Error(MPI_ERR_NO_MEM, "{} bytes of shared memory cannot be had{}", total,
                 memory_limits());

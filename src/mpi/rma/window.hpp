@@ -86,6 +86,7 @@ struct Window {
   std::optional<memory::Block> block;
   std::vector<Segment> segments;
   std::optional<Regions> regions;  // of a dynamic window
+  int lender = 0;                  // the rank that found a shared window's room
   std::optional<OwnPart> own_part;
 
   Phase phase = Phase::kIdle;
