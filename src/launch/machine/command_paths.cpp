@@ -2,6 +2,7 @@
 
 #include <fnmatch.h>
 #include <unistd.h>
+#include <boost/algorithm/string/erase.hpp>
 
 #include <algorithm>
 #include <cstring>
@@ -186,8 +187,9 @@ std::optional<std::string> missed_program(const std::string& text, const std::st
                                         "while", "until", "do", "exec", "time"};
   std::set<fs::path> brought;  // the command may have removed these again
   bool is_first = text.find_first_of("(`#") != first_word_in(text);
-  const bool may_hide_errors =
-      output.size() >= kMostCommandOutput || has(text, "2>") || has(text, "&>") || has(text, "|&");
+  const bool may_hide_errors = output.size() >= kMostCommandOutput || has(text, "2>") ||
+                               has(text, "&>") || has(text, "|&") ||
+                               has(boost::erase_all_copy(text, ">&2"), ">&");
   const Strings pieces = simple_commands(text);
   for (auto piece = pieces.begin(); piece != pieces.end(); ++piece) {
     std::string_view rest = *piece;
