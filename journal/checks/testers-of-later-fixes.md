@@ -42,3 +42,22 @@ MITgcm, ROMS, Python programs and real power cuts were not tried.
 | Ensembles and the launcher | Five regressions, two of them wrong answers, and two old bugs |
 
 Both judged every changed test of their parts as strict as before, by its diff. In [the restaged deadlock](../bugs/overtaken_test_race.md) the reader no longer issues its get straight on waking. The tester ran that order by hand, and it passed 6 times of 6.
+
+## With all the fixes merged, as in `3dbf93fd`
+
+| Part | Finds |
+|---|---|
+| Cancelled sends, silent waiters, news of deaths and lossy pairs | No regression. [Paused waiters](../bugs/waits_in_a_row.md) still add up, and a host that loses 40% can be expelled |
+| Checkpoints, shared windows, the launcher and ensembles | Three regressions. [One fix was undone](../bugs/file_limit_leaders.md), one was mended, and `ulimit -R` is an upgrade step |
+
+The record held again: 71 runs with 4.55 million epochs and 1,226 faults, 249 respawns, and 16 jobs with 34,331 calls on checkpoints. No job had over eight hosts.
+Nobody tried the last changes to MPI-IO, `ulimit -d`, purged or copied checkpoint folders, the turns of aliases, or the output of spawned ranks. Nor did anybody try the undoing and the mending.
+
+| Changed test | The testers' verdict |
+|---|---|
+| `death_before_init` | Its form `machine` had been dropped. It is back, as expected to fail |
+| Joins in a burst of delay | Its 800 seeds are too few for a bug of one in a thousand. A tester ran 32,000, and none failed |
+| `carrier_flapping` | It now forces slow retries, and so no longer shows a kernel's defaults. It is still expected to fail |
+| `joiner_sees_copy` and `data_limit` | Both are new, and a little weaker than their first forms. One takes the joiner's word, and the other allows a job 60 s for 15 |
+| `lost_listers-second` | Unchanged and unfixed, and now listed as [a limit](../recorders.md) |
+| The rest | As strict, or stricter |
