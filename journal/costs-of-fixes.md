@@ -59,3 +59,18 @@ A store through a gate now [announces the old bytes too](bugs/overwritten_store.
 | `bulk-puts`, 16/1 | 20.1 (17.0 to 21.2) | 14.9 (13.3 to 16.2) | 0.74 |
 
 Across machines nothing shows. Within one, three rows are slower beyond their ranges, and long puts by a quarter. The load before each store is the likely cause, but I did not time that commit alone.
+
+## At `af5605a0`, three runs each
+
+The host took cores away in the second pair of runs, and a little in the third. So each run is given, in order.
+
+| Workload, ranks/machines | Before | After |
+|---|--:|--:|
+| The ensemble, 16/4 | 315, 162, 224 | 317, 25, 281 |
+| The same with a folder, and a save every 20 steps | 220, 18, 141 | 187, 39, 152 |
+| `halo`, 16/4 | 589, 67, 485 | 591, 486, 491 |
+| `queue-atomic`, 16/4 | 140, 16, 120 | 143, 115, 127 |
+| `exchange` of 1 MiB, 16/4, in single operations | 91, 12, 81 | 79, 61, 56 |
+| `halo`, 16/1 | 2,876, 750, 2,412 | 2,149, 2,275, 1,961 |
+
+In the one quiet pair, saves with [recorders](recorders.md) cost the ensemble 15% more, and long messages lost 13%. One pair does not settle either.
