@@ -195,7 +195,7 @@ def test_a_host_that_cannot_write_the_folder_fails_no_member(ensemble, network):
     first = start_share(ensemble, net, 0, options)
     start_share(ensemble, net, 1, options, wrapper=read_only).wait()
     assert f"{net.addresses[1]} takes no more members" in first.wait().stderr
-    assert ensemble.done() == {"0": 1, "1": 2, "2": 1, "3": 1}
+    assert ensemble.done() == ensemble.attempts() == {"0": 1, "1": 2, "2": 1, "3": 1}
 
 
 def start_with_full_log(ensemble):

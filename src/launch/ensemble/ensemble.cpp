@@ -103,27 +103,28 @@ AttemptSetup Ensemble::setup(protocol::AttemptId id) {
     settings.push_back(formatted("TIDELOCK_CAUSE={}", name_of(member.attempts.end()[-2].ending)));
   StateFolder* const folder = folder_;
   const std::string name = member.name;
+  const std::uint32_t known = member.prepared;
   const auto path_of = [name, files = files_](std::uint32_t number) {
     return files->path_of(attempt_folder(name, number));
   };
   // The machines may never have heard that an attempt began to run, but its folder says so.
-  const auto environment = [=, known = member.prepared] {
+  const auto environment = [=] {
     Strings all = settings;
     if (const std::uint32_t previous = std::max(known, folder->last_prepared(name, id.number)))
       all.push_back("TIDELOCK_PREVIOUS=" + path_of(previous));
     return all;
   };
   const Time patience = from_seconds(plan_.limits.expel_after_s);
-  return {
-      .folder = path_of(id.number),
-      .environment = environment,
-      .make_folder = [=] { keep_trying(patience, [&] { folder->make_attempt(name, id.number); }); },
-      .note_prepared = [=] { folder->mark_prepared(name, id.number); },
-      .try_writing = [=] { folder->try_writing(); },
-      .sync_files =
-          [files = files_](const std::string& path) {
-            files->sync_all(std::filesystem::relative(path, files->path_of("")));
-          }};
+  return {.folder = path_of(id.number),
+          .environment = environment,
+          .make_folder =
+              [=] { keep_trying(patience, [&] { folder->make_attempt(name, id.number, known); }); },
+          .note_prepared = [=] { folder->mark_prepared(name, id.number); },
+          .try_writing = [=] { folder->try_writing(); },
+          .sync_files =
+              [files = files_](const std::string& path) {
+                files->sync_all(std::filesystem::relative(path, files->path_of("")));
+              }};
 }
 
 ensemble::Date Ensemble::date() const {

@@ -250,11 +250,18 @@ History StateFolder::read_start() {
   return history;
 }
 
-void StateFolder::make_attempt(const std::string& member, std::uint32_t number) {
+void StateFolder::make_attempt(const std::string& member, std::uint32_t number,
+                               std::uint32_t prepared) {
   try_writing();
   publish(attempt_folder(member, number), [&](const std::string& draft) {
     files_.make_folder(draft);
     files_.make_folder(member);
+    // Those before it may have been cut short before they had their folders.
+    const Strings names = files_.list(member);
+    for (auto each = std::max(prepared, last_prepared(member, number)) + 1; each < number; ++each) {
+      if (std::ranges::count(names, std::to_string(each)) == 0)
+        files_.make_folder(attempt_folder(member, each));
+    }
   });
 }
 

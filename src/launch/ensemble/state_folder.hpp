@@ -43,8 +43,8 @@ class StateFolder {
   // The history as this run began. It comes before the rest. All may throw FileError::kTakenOver.
   ensemble::History read_start();
 
-  // For an attempt's machines, on any thread.
-  void make_attempt(const std::string& member, std::uint32_t number);
+  // For an attempt's machines, on any thread. `prepared` is as in the member's history.
+  void make_attempt(const std::string& member, std::uint32_t number, std::uint32_t prepared = 0);
   void mark_prepared(const std::string& member, std::uint32_t number);
   // The last attempt before that one which was so marked, or 0.
   std::uint32_t last_prepared(const std::string& member, std::uint32_t before);
