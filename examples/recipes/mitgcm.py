@@ -105,6 +105,8 @@ def prepare(folders: list[str]) -> None:
     steps = steps_of(namelist)
     if number(namelist, "pChkptFreq") <= 0:
         sys.exit("the file data must set pChkptFreq above 0")
+    if value_of(namelist, "rwSuffixType") and number(namelist, "rwSuffixType") != 0:
+        sys.exit("the file data must not set rwSuffixType, since pickups must be named by step")
     for name, file in inputs.items():
         Path(name).symlink_to(file)
     start, previous = steps.start, os.environ.get("TIDELOCK_PREVIOUS")

@@ -77,6 +77,13 @@ def test_mitgcms_normal_end_counts_only_with_a_finite_state(prepare_mitgcm, valu
     assert f"from step {start}\n" in prepare_mitgcm(folder="2", previous="1").stdout
 
 
+@pytest.mark.parametrize("kind, status", [(0, 0), (4, 1)])
+def test_mitgcm_must_name_its_pickups_by_their_steps(prepare_mitgcm, kind, status):
+    Path("input/data").write_text(f" &PARM01\n rwSuffixType={kind},\n &\n{NAMELIST}")
+    result = prepare_mitgcm(folder="1")
+    assert (result.returncode, "rwSuffixType" in result.stderr) == (status, status == 1)
+
+
 def test_roms_resumes_from_an_even_step_before_the_last(tmp_path, monkeypatch):
     Path("ncdump").write_text('#!/bin/sh\ncat "$3"\n')  # the files here are their own dumps
     Path("ncdump").chmod(0o755)
