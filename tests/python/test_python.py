@@ -95,6 +95,19 @@ def test_nobody_polls_for_a_script_that_has_exited_with_a_failure(start):
 
 
 @pytest.mark.unsanitized
+@pytest.mark.parametrize("beside", ["pool", "joiner", "listener"])
+def test_a_wildcard_hears_its_own_threads_out_after_the_others_have_failed(start, beside):
+    result = start("listens.py", beside, flags=["-B"], ranks=2).wait(check=False)
+    assert (result.stdout, result.returncode) == ("['late']\n", 2)
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("init", ["on_import", "later"])
+def test_an_operations_exception_is_raised_where_its_result_was_due(start, init):
+    assert start("raising_op.py", init, ranks=6, machines=2).wait().stdout == "right\n" * 6
+
+
+@pytest.mark.unsanitized
 @pytest.mark.parametrize("where", ["thread", "no_collector"])
 def test_kept_buffers_hinder_no_script(start, where):
     assert start("unnoticed.py", where, ranks=2, machines=2).wait().stdout == "fine\n" * 2

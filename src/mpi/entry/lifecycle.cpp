@@ -25,6 +25,7 @@
 #include "mpi/message/shelter.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/python.hpp"
+#include "mpi/port/python_reductions.hpp"
 #include "mpi/port/worlds.hpp"
 #include "mpi/rma/finish.hpp"
 #include "mpi/rma/grants.hpp"
@@ -158,6 +159,7 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   phase = Phase::kRunning;
   pthread_atfork(nullptr, nullptr, note_fork);
   port::python::watch_for_exception();
+  port::python::guard_reductions();
   const bool has_arguments = argc != nullptr && argv != nullptr;
   Info info = has_arguments ? describe_environment(*argc, *argv) : describe_environment(0, nullptr);
   info.set("maxprocs", std::to_string(port::world_size()));

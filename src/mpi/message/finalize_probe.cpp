@@ -106,14 +106,17 @@ std::optional<Rank> FinalizeProbe::finalized_peer(const port::Awaited& awaited, 
   }
   const bool wildcard = awaited.activity == port::Activity::kReceive && awaited.ranks.empty();
   if (!wildcard || comm == nullptr) return std::nullopt;
-  must_be_failing |= port::has_other_threads();  // one of them may be the sender
+  const bool has_other_threads = port::has_other_threads();  // one of them may be the sender
+  must_be_failing |= has_other_threads;
   std::optional<Rank> last;
   for (const Rank rank : comm->peers().members()) {
     if (is_exempt(rank)) continue;
     if (!is_finalized_peer(rank)) return std::nullopt;
     if (!must_be_failing || latest[rank].is_failing) last = rank;
   }
-  return last;
+  if (!last || !has_other_threads || comm->inter()) return last;
+  if (!standstill_) standstill_ = std::make_unique<port::Standstill>();
+  return standstill_->is_reached() ? last : std::nullopt;
 }
 
 bool FinalizeProbe::relieve(Request& request) {

@@ -22,6 +22,7 @@ TIDELOCK_FROM_PYTHON int PyGILState_Check();
 TIDELOCK_FROM_PYTHON int PyGILState_Ensure();
 TIDELOCK_FROM_PYTHON void* PyGILState_GetThisThreadState();
 TIDELOCK_FROM_PYTHON void PyGILState_Release(int state);
+TIDELOCK_FROM_PYTHON void* PyImport_AddModule(const char* name);
 TIDELOCK_FROM_PYTHON void* PyImport_GetModuleDict();
 TIDELOCK_FROM_PYTHON void* PyImport_ImportModule(const char* name);
 TIDELOCK_FROM_PYTHON void* PyList_GetItem(void* list, ssize_t index);
@@ -39,11 +40,22 @@ TIDELOCK_FROM_PYTHON void* PyObject_Type(void* object);
 TIDELOCK_FROM_PYTHON int PyRun_SimpleStringFlags(const char* text, void* flags);
 TIDELOCK_FROM_PYTHON void* PySys_GetObject(const char* name);
 TIDELOCK_FROM_PYTHON void* PyTuple_GetItem(void* tuple, ssize_t index);
+TIDELOCK_FROM_PYTHON void PyType_Modified(void* type);
 TIDELOCK_FROM_PYTHON int PyUnicode_CompareWithASCIIString(void* text, const char* other);
 }
 // NOLINTEND(readability-identifier-naming)
 
 namespace tidelock::mpi::port::python {
+
+// A PyMethodDef of the stable ABI.
+struct Method {
+  void* callable() { return PyCFunction_NewEx(this, nullptr, nullptr); }
+
+  const char* name;
+  void* (*function)(void* self, void* arguments);
+  int flags = 1;  // METH_VARARGS
+  const char* documentation = nullptr;
+};
 
 // Holds the interpreter's lock.
 class Gil {
