@@ -11,3 +11,5 @@ Found by a tester (a model).
 **Cost.** A rough reading of the shell's text is back, though only to refuse. It stops at a here-document.
 
 **Tests.** `ensemble/negated_check`, `ensemble/prepare_blank`, `test_a_later_program_that_only_the_starting_folder_has_is_named`.
+
+**Still open.** Only a wrapper itself knows that its argument is a program, so one that hides its error is not caught. To refuse every such word would refuse a check that names a file which it expects to be absent. `ensemble/silent_wrapper` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** `ulimit -R` cannot be raised.
 
-**Tests.** `ensemble/raised_limits`.
+**Tests.** `ensemble/raised_limits`. `ensemble/raised_rttime` shows what is left, and is expected to fail.
