@@ -52,6 +52,10 @@ one more round in the background. That round's decision has no content, so a mem
 forgotten everything can still give it. A member can tell "forgotten" from "not begun", because a
 second round proves that it took part in the first.
 
+## Members that have returned
+
+They answer only inside MPI calls, which was overlooked at first. Their engines now [answer for them](bugs/resting_hearer.md).
+
 ## Constructors are agreements
 
 The usual `MPI_Comm_dup` is a broadcast or an allreduce, and may succeed at some ranks and fail at

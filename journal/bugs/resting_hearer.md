@@ -1,18 +1,23 @@
-# An agreement waits for a rank that has left it
+# After a death, an agreement waited for a rank that had returned from it
 
-**Found by** a tester (a model). It is open.
+Found by a tester (a model).
 
-**How it shows.** A member dies after it has voted, and before it has passed the result down the tree. Its children turn to a rank that has returned, and wait until that makes its next MPI call.
-One kill is enough among ten or more ranks. No result is ever wrong.
+**How it showed.** A rank's parent in the tree died between the two sweeps. The rank then waited for as long as the root computed.
 
-**Cause.** Only ranks keep [decisions](../agreement.md), and a rank acts only inside MPI calls.
+**Cause.** It voted again to the root, whose library answers only inside an MPI call.
 
-These were weighed on paper, and none was built.
+**Fix.** [Each rank's engine keeps its latest result](../../docs/message-design.md#agreements), and answers in its place. The engine falls silent before it announces that rank's death. Otherwise a member that had yet to hear of the death could get a result that the others had already replaced.
 
-| Way | Why not |
+| Other way, on paper | Why not |
 |---|---|
+| More sweeps | A death in the last sweep leaves the same wait |
 | Return only once the children have acknowledged | Two deaths in a line bring the wait back, and a parent would wait for a child that computes during `MPIX_Comm_iagree` |
-| Two more sweeps, and a broadcast after a death | It doubles the time of every constructor |
-| Each rank leaves its decisions with its engine, which answers for it | The likeliest fix. It costs a record for each rank and agreement, and the engine cannot tell a series that is over from one that has not begun |
+| Engines broadcast every result | It wakes all machines of the communicator in each constructor, and a root's dying machine could still tell only some |
+| A thread in each rank | Every call would need a lock, and a stopped rank would still hold the others up |
+| Give the engine a result only after a failure | The rank may have returned before the failure |
 
-**Test.** `test_a_result_reaches_a_rank_although_those_that_have_it_make_no_more_calls` is expected to fail.
+**Still open,** by reading. `MPIX_Comm_replace` and `MPIX_Comm_spare` have [a protocol of their own](../spares.md), in which spares also ask members for an outcome. A death in its last round still leaves that wait.
+
+**Cost.** In a communicator of three or more, each agreement adds a record to the rank's outbox. The engine holds a copy of each communicator's latest result for each rank. In one run on a busy host, `MPIX_Comm_agree` among three ranks took 5.30 µs in place of 1.78 on one machine, and 25.40 in place of 16.08 on three.
+
+**Tests.** `tests/spawning/test_agreement.py`; `Consensus.NobodyWaitsForAMemberThatHasReturned`, in which members read nothing after their last round.

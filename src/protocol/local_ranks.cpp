@@ -59,6 +59,9 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
     case Kind::kCheckpointCall:
     case Kind::kCheckpointEnd:
       return stores_.call(turn, record);
+    case Kind::kNoteSeries:
+    case Kind::kResultPiece:
+      return data_.kept_results().take(turn, record);
     case Kind::kNudge:
       data_.leases().depend_on(turn, rank, record.header.destination);
       return true;

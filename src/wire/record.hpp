@@ -47,6 +47,10 @@ enum class Kind : std::uint32_t {
   // See withdrawal.hpp.
   kWithdrawOffer,
   kWithdrawalDone,
+  // See kept_result.hpp.
+  kNoteSeries,
+  kResultPiece,
+  kAskResult,
   // Rank to its own engine.
   kAttach,
   kExpose,

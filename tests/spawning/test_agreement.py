@@ -1,14 +1,13 @@
 """MPIX_Comm_agree, with a death between its two sweeps."""
 
-import time
+import pytest
 
-from harness.known_issues import KNOWN_ISSUE, require
 from spawning.members import begin, result
 
 
-@KNOWN_ISSUE
-def test_a_result_reaches_a_rank_although_those_that_have_it_make_no_more_calls(start):
-    job = start(ranks=10, machines=2)
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_result_reaches_a_rank_although_those_that_have_it_make_no_more_calls(start, machines):
+    job = start(ranks=10, machines=machines)
     root, *leaves, parent, child = job.first
     begin([parent, child], "agree")
     job.await_wait(8, [0])
@@ -19,10 +18,8 @@ def test_a_result_reaches_a_rank_although_those_that_have_it_make_no_more_calls(
     root.begin("rest")
     job.process.wait_for("resting")
     parent.strike("kill")
-    deadline = time.monotonic() + 5
-    while (was_stuck := child.is_busy()) and time.monotonic() < deadline:
-        time.sleep(0.05)
+    assert child.result() == 0
+    assert root.is_busy()
     root.release()
-    assert root.result() == child.result() == 0
+    assert root.result() == 0
     job.finish([root, *leaves, child])
-    require(not was_stuck, "the call waited for the root's next one")

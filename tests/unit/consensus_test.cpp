@@ -9,6 +9,7 @@
 #include <random>
 
 #include "protocol/agreement/parts.hpp"
+#include "protocol/agreement/result_keeper.hpp"
 
 namespace tidelock::protocol {
 namespace {
@@ -19,7 +20,7 @@ class Simulation {
  public:
   Simulation(Member size, unsigned seed) : size_(size), random_(seed) {
     for (Member member = 0; member < size; ++member) {
-      nodes_.emplace_back(*this, member);
+      nodes_.emplace_back(*this, member).keeper.note({.is_open = 1}, {});
       events_.push_back({Event::kVote, member, member});
     }
   }
@@ -71,6 +72,7 @@ class Simulation {
   }
 
   bool divides = false;
+  bool rests = false;  // a member reads nothing after its last round, and only its keeper answers
   std::size_t unserved = 0;
   std::size_t bytes = 0;
   std::size_t messages = 0;
@@ -83,9 +85,10 @@ class Simulation {
     std::vector<std::byte> ballot;
   };
   struct Event {
-    enum { kVote, kDeliver, kReport } kind;
+    enum { kVote, kDeliver, kReport, kAskKeeper } kind;
     Member from;
     Member to;
+    std::uint64_t round = 0;
   };
 
   struct Node final : Consensus::Host {
@@ -100,7 +103,26 @@ class Simulation {
       world.bytes += letter.ballot.size();
       world.events_.push_back({Event::kDeliver, me, to});
     }
+    void leave_with_keeper(std::uint64_t round, const Ballot& decision) override {
+      if (!world.rests) return;
+      std::vector<std::byte> whole;
+      decision.append_to(whole);
+      keeper.keep({{}, round, wire::ResultPiece::kMoreFollow}, Bytes(whole).first(9), answer);
+      keeper.keep({{}, round, wire::ResultPiece::kLast}, Bytes(whole).subspan(9), answer);
+    }
+    void ask_keeper(Member of, std::uint64_t round) override {
+      if (world.rests) world.events_.push_back({Event::kAskKeeper, me, of, round});
+    }
+    void pass_on(Rank asker, const wire::ResultPiece& head, Bytes piece) {
+      pieces.insert(pieces.end(), piece.begin(), piece.end());
+      if (head.place != wire::ResultPiece::kLast) return;
+      const Ballot decision = Ballot::parse(std::exchange(pieces, {}));
+      send(asker, {ConsensusMessage::Kind::kDecision, head.round, decision});
+    }
 
+    ResultKeeper keeper;
+    ResultKeeper::Send answer = std::bind_front(&Node::pass_on, this);
+    std::vector<std::byte> pieces;
     Simulation& world;
     Member me;
     std::vector<bool> heard_failed;
@@ -115,6 +137,7 @@ class Simulation {
 
   void kill(Member victim) {
     if (std::exchange(nodes_[victim].dead, true)) return;
+    nodes_[victim].keeper.fall_silent();
     for (Member member = 0; member < size_; ++member) {
       events_.push_back({Event::kReport, victim, member});
     }
@@ -122,7 +145,10 @@ class Simulation {
 
   void handle(const Event& event) {
     Node& node = nodes_[event.to];
-    if (node.dead) return;
+    if (event.kind == Event::kAskKeeper) {
+      return node.keeper.ask(event.from, {{}, event.round}, node.answer);
+    }
+    if (node.dead || (rests && node.decisions.size() == kRounds)) return;
     if (event.kind == Event::kVote) {
       const Ballot::Entry entry{node.me, color_of(node.me), -static_cast<std::int32_t>(node.me)};
       node.consensus.vote(node.me, size_, {.entries = {entry}, .divides = divides});
@@ -177,6 +203,34 @@ TEST(Consensus, SurvivorsDecideAlikeWhoeverDies) {
     asks += simulation.asks;
   }
   EXPECT_GT(asks, 1000U) << "the schedules no longer reach the search for an earlier decision";
+}
+
+TEST(Consensus, NobodyWaitsForAMemberThatHasReturned) {
+  for (unsigned seed = 0; seed < 5000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Simulation simulation(3 + seed % 23, seed);
+    simulation.rests = true;
+    simulation.run(1 + seed / 23 % 12);
+    simulation.expect_agreement();
+  }
+}
+
+TEST(Consensus, AKeeperCallsASeriesForgottenOnlyIfItsLiveRankHasEndedIt) {
+  ResultKeeper keeper;
+  std::vector<Rank> told;
+  const auto tell = [&](Rank asker, const wire::ResultPiece& head, Bytes) {
+    EXPECT_EQ(head.place, wire::ResultPiece::kSeriesForgotten);
+    told.push_back(asker);
+  };
+  keeper.ask(1, {.round = 0}, tell);
+  keeper.note({.is_open = 1}, tell);
+  keeper.ask(2, {.round = 1}, tell);
+  EXPECT_TRUE(told.empty());
+  keeper.note({.is_open = 0}, tell);
+  keeper.ask(3, {.round = 1}, tell);
+  keeper.fall_silent();
+  keeper.ask(4, {.round = 1}, tell);
+  EXPECT_EQ(told, (std::vector<Rank>{2, 3}));
 }
 
 TEST(Consensus, ASplitSendsEachMemberLittleAtAnySize) {

@@ -9,6 +9,7 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/message/word.hpp"
+#include "mpi/port/kept_results.hpp"
 #include "protocol/agreement/consensus.hpp"
 
 namespace tidelock::mpi {
@@ -41,7 +42,9 @@ bool ended_by_revocation(const SeriesKey& key) {
 class Series final : Consensus::Host {
  public:
   explicit Series(SeriesKey key) : key_(std::move(key)) {}
-  ~Series() = default;
+  ~Series() {
+    if (needs_keeper()) port::note_series(name(), false);
+  }
   Series(const Series&) = delete;
   Series& operator=(const Series&) = delete;
 
@@ -50,7 +53,7 @@ class Series final : Consensus::Host {
   bool over() const { return (closing_ && rounds_.empty()) || ended_by_revocation(key_); }
 
   void join(const GroupPtr& members, Agreement& request, Ballot ballot) {
-    members_ = members;
+    if (!std::exchange(members_, members) && needs_keeper()) port::note_series(name(), true);
     request.series_ = this;
     rounds_.push_back({&request, std::move(ballot)});
     advance();
@@ -82,6 +85,23 @@ class Series final : Consensus::Host {
     advance();
   }
 
+  void receive_kept(Rank member, const wire::ResultPiece& head, Bytes piece) {
+    if (!consensus_.voting() || head.round != consensus_.rounds_decided()) return;
+    const AgreementFrame frame{.round = head.round,
+                               .from = static_cast<Member>(members_->rank_of(member)),
+                               .kind = Kind::kDecision};
+    if (head.place == wire::ResultPiece::kSeriesForgotten) {
+      // The cause may be a revocation. That is all the same only where every member is closing.
+      const Round& round = rounds_.front();
+      if (!round.ballot.closed.empty() && round.request != nullptr) receive(frame, Ballot{});
+      return;
+    }
+    std::vector<std::byte>& whole = kept_pieces_[member];
+    whole.insert(whole.end(), piece.begin(), piece.end());
+    if (head.place != wire::ResultPiece::kLast) return;
+    receive(frame, Ballot::parse(kept_pieces_.extract(member).mapped()));
+  }
+
   std::vector<Rank> awaited() const {
     std::vector<Rank> ranks;
     for (const Member member : consensus_.awaited()) ranks.push_back(members_->job_rank(member));
@@ -106,6 +126,22 @@ class Series final : Consensus::Host {
     Agreement* request;
     Ballot ballot;
   };
+
+  wire::SeriesName name() const { return {key_.first, key_.second}; }
+  // Of two members, one that loses the other has nobody to ask.
+  bool needs_keeper() const { return joined() && members_->size() > 2; }
+
+  void leave_with_keeper(std::uint64_t round, const Ballot& decision) override {
+    if (!needs_keeper()) return;
+    kept_pieces_.clear();
+    std::vector<std::byte> bytes;
+    decision.append_to(bytes);
+    port::leave_result(name(), round, bytes);
+  }
+
+  void ask_keeper(Member of, std::uint64_t round) override {
+    port::ask_for_result(members_->job_rank(of), name(), round);
+  }
 
   bool failed(Member member) const override {
     const Rank rank = members_->job_rank(member);
@@ -171,6 +207,7 @@ class Series final : Consensus::Host {
   std::list<Round> rounds_;  // joined here and not finished, run one at a time
   bool voted_ = false;       // in the first of them
   bool closing_ = false;
+  std::map<Rank, std::vector<std::byte>> kept_pieces_;  // of answers in this round
 };
 
 namespace {
@@ -230,6 +267,14 @@ Ballot agree(Comm& comm, std::uint64_t flags) {
 void agreements::on_frame(Rank source, Bytes frame) {
   const auto head = message::take_frame<AgreementFrame>(frame);
   dispatch(source, head, Ballot::parse(frame));
+}
+
+void agreements::on_kept_result(Rank member, Bytes body) {
+  const auto head = message::take_frame<wire::ResultPiece>(body);
+  const auto series = all_series.find({head.name.context, head.name.series});
+  if (series == all_series.end()) return;
+  series->second.receive_kept(member, head, body);
+  if (series->second.over()) all_series.erase(series);
 }
 
 void agreements::on_news() {

@@ -51,6 +51,7 @@ class Agreement : public Request {
 namespace agreements {
 
 void on_frame(Rank source, Bytes frame);
+void on_kept_result(Rank member, Bytes body);
 void on_news();
 // Forgets a communicator's decisions once every member has ended it and so cannot need them.
 void retire(ContextId context);

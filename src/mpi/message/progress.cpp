@@ -124,6 +124,10 @@ class Dispatcher final : public port::Listener {
     sender.on_withdrawal_done(offer, is_being_matched);
   }
 
+  void on_kept_result(Rank member, Bytes body) override {
+    agreements::on_kept_result(member, body);
+  }
+
   void on_news() override {
     ++news_count;
     cut_off_ranks.clear();

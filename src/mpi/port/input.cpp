@@ -54,6 +54,9 @@ void dispatch(const wire::Record& record) {
     spread_news();  // word of a match is dropped once its sender has failed
     const auto done = record.as<wire::WithdrawalDone>().value();
     listeners.messages->on_withdrawal_done(done.offer, done.is_being_matched != 0);
+  } else if (kind == Kind::kResultPiece) {
+    spread_news();
+    listeners.messages->on_kept_result(record.header.source, record.body);
   } else if (kind == Kind::kDone) {
     done_errors[dones_received++ % done_errors.size()] =
         static_cast<int>(record.as<wire::Done>().value().error);

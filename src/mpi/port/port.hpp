@@ -62,6 +62,8 @@ class Listener {
   // and follows any word of an earlier match.
   virtual void on_withdrawn(std::uint64_t offer) = 0;
   virtual void on_withdrawal_done(std::uint64_t offer, bool is_being_matched) = 0;
+  // See kept_results.hpp. `body` is a wire::ResultPiece and its bytes.
+  virtual void on_kept_result(Rank member, Bytes body) = 0;
   // failed(), cut_off(), expelled() or revoked() has changed.
   virtual void on_news() = 0;
   // Called after each batch of input, to advance whatever it unblocked.

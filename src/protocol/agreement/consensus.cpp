@@ -91,13 +91,14 @@ void Consensus::advance() {
     if (voted_to_ && !contains(asked_, child)) {
       asked_.push_back(child);
       host_.send(child, {Kind::kAsk, round_, Ballot{}});
+      host_.ask_keeper(child, round_);
     }
   }
   if (!heard_all || (parent_ && parent_ == voted_to_)) return;
   votes.merged.add_failed(skipped_);
   if (parent_) {
-    voted_to_ = parent_;
     host_.send(*parent_, {Kind::kVote, round_, votes.merged});
+    if (std::exchange(voted_to_, parent_)) host_.ask_keeper(*parent_, round_);
   } else {
     if (votes.merged.divides) votes.merged.parts = divide(std::exchange(votes.merged.entries, {}));
     if (have_all_left(votes.merged, size_)) votes.merged.closed.clear();
@@ -108,6 +109,7 @@ void Consensus::advance() {
 
 void Consensus::decide(Ballot decision) {
   decision_ = std::move(decision);
+  host_.leave_with_keeper(round_, decision_);
   const Votes votes = std::move(votes_.extract(round_).mapped());
   for (const auto* waiting : {&votes.voters, &votes.askers}) {
     for (const Member member : *waiting) send_decision(member, round_);

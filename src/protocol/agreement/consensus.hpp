@@ -31,6 +31,10 @@ class Consensus {
     virtual void send(Member to, const ConsensusMessage& message) = 0;
     // Last changes to the merged ballot, made only by the member that decides.
     virtual void seal(Ballot& decision) = 0;
+    // A member that has decided may read no more messages. So it leaves the decision with a keeper,
+    // and whoever turns to it after a failure asks that too. The answer is a kDecision of its own.
+    virtual void leave_with_keeper(std::uint64_t /*round*/, const Ballot& /*decision*/) {}
+    virtual void ask_keeper(Member /*of*/, std::uint64_t /*round*/) {}
 
    protected:
     ~Host() = default;

@@ -7,6 +7,7 @@
 // which takes none of those while it holds it.
 #pragma once
 
+#include "protocol/data/kept_results.hpp"
 #include "protocol/data/link_input.hpp"
 #include "protocol/data/origins.hpp"
 #include "protocol/data/withdrawals.hpp"
@@ -34,6 +35,7 @@ class DataPath {
   data::Outboxes& outboxes() { return outboxes_; }
   data::Fences& fences() { return fences_; }
   data::Origins& origins() { return origins_; }
+  data::KeptResults& kept_results() { return kept_results_; }
   data::LinkInput& input() { return input_; }
 
   // Shows local ranks what they have been sent.
@@ -70,6 +72,7 @@ class DataPath {
   data::Fences fences_{context_, handlers_, ends_, ranks_};
   data::Origins origins_{context_, handlers_, links_, ranks_, router_, outboxes_, fences_};
   data::Withdrawals withdrawals_{context_, handlers_, ranks_, router_, outboxes_};
+  data::KeptResults kept_results_{context_, handlers_, ranks_, router_, outboxes_};
   data::LinkInput input_{context_, handlers_, chores_, links_,   leases_,
                          relays_,  ranks_,    router_, outboxes_};
   Mutex growth_mutex_;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "protocol/agreement/result_keeper.hpp"
 #include "protocol/data/context.hpp"
 #include "protocol/rma/server.hpp"
 #include "wire/queue.hpp"
@@ -65,6 +66,7 @@ struct LocalRank final : Server::Host {
   // Records for links that stood still, taken out of the way of those for others.
   std::map<LinkId, std::deque<Buffer>> aside;
   std::vector<bool> touched;  // the machines that it has sent to
+  ResultKeeper results;
 
   alignas(wire::kCacheLine) Mutex server_mutex;
   Turn* turn = nullptr;

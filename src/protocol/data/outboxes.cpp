@@ -8,8 +8,11 @@ using wire::Kind;
 constexpr std::size_t kAsideBudget = 8 << 20;
 constexpr std::size_t kShare = 64 * 1024;  // for the rank at the head of a line
 
+// The destination's engine answers these in its place.
+bool is_question(Kind kind) { return kind == Kind::kWithdrawOffer || kind == Kind::kAskResult; }
+
 bool is_for_rank(Kind kind) {
-  return wire::is_message(kind) || wire::is_request(kind) || kind == Kind::kWithdrawOffer;
+  return wire::is_message(kind) || wire::is_request(kind) || is_question(kind);
 }
 
 }  // namespace
@@ -25,6 +28,7 @@ void Outboxes::close(Turn& turn, Rank rank) {
   const std::lock_guard lock(sender.outbox_mutex);
   drain_locked(turn, sender, Reach::kEverything);
   context_.host.outbox(rank).close();
+  sender.results.fall_silent();
 }
 
 bool Outboxes::drain_locked(Turn& turn, LocalRank& sender, Reach reach,
@@ -134,7 +138,7 @@ bool Outboxes::pass(Turn& turn, const wire::Record& record) {
   }
   if (context_.is_local(record.header.destination) &&
       !context_.expelled.load(std::memory_order_relaxed)) {
-    if (record.header.kind == Kind::kWithdrawOffer) {
+    if (is_question(record.header.kind)) {
       // It waits for the turn's end, since its handler locks another outbox.
       std::ranges::copy(record.body, router_.send(turn, record.header));
     } else {
