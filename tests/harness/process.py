@@ -35,12 +35,16 @@ class Result:
 DEFECT = re.compile(r"CHECK failed|ERROR: \w+Sanitizer|WARNING: ThreadSanitizer|runtime error: ")
 
 
+def _fields_after_name(pid):
+    """A stranger's name may be any bytes."""
+    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].decode().split()
+
+
 def _living_processes():
     """Yields (pid, parent, session) for each process that is not a zombie."""
     for pid in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError):
-            stat = Path(f"/proc/{pid}/stat").read_text()
-            state, parent, _, session = stat.rpartition(")")[2].split()[:4]
+            state, parent, _, session = _fields_after_name(pid)[:4]
             if state != "Z":
                 yield int(pid), int(parent), int(session)
 
@@ -57,7 +61,7 @@ def eventually(probe, timeout=60, story=str):
 def state(pid):
     """The letter for a process's state. A process that is gone counts as a zombie."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        return _fields_after_name(pid)[0]
     except OSError:
         return "Z"
 
@@ -106,14 +110,14 @@ class Process:
         return self._popen.poll() is None
 
     def pids(self):
-        """This process and all that it started, as far as they still live."""
+        """This process and all that it started, as far as they still live, oldest first."""
         table = list(_living_processes())
         if self._popen.returncode is not None and Path(f"/proc/{self.pid}").exists():
             return []  # the number has gone to a stranger, so nothing is left of its session
         found = {pid for pid, _, session in table if session == self.pid}
         while more := {pid for pid, parent, _ in table if parent in found} - found:
             found |= more
-        return sorted(found)
+        return sorted(found, key=lambda pid: (pid < self.pid, pid))  # the numbers wrap around
 
     def signal_all(self, number):
         send_signal(self.pids(), number)
