@@ -198,13 +198,14 @@ class Agent {
     for (Time counted_to = clock_.running(); left > 0s && any_left();) {
       const Time before = clock_.running();
       Time held_up{};
-      // A look reads all of /proc, and a turn passes on only one pipeful.
+      // A look may read all of /proc, and a turn passes on only one pipeful.
       printed_ = child_changed_ = false;
-      while (!child_changed_ && clock_.running() - before < kTurn) {
+      // The look counts with the first turn.
+      for (Time turned_to = counted_to; !child_changed_ && turned_to - before < kTurn;) {
         const bool had_room = uplink_.has_room();
-        const Time began = clock_.running();
         turn();
-        if (!had_room) held_up += clock_.running() - began;
+        const Time began = std::exchange(turned_to, clock_.running());
+        if (!had_room) held_up += turned_to - began;
       }
       const Time since = std::exchange(counted_to, clock_.running());
       left -= counted_to - since;

@@ -7,15 +7,11 @@
 
 #include <algorithm>
 #include <csignal>
-#include <filesystem>
 #include <thread>
 
 #include "base/clock.hpp"
-#include "base/proc.hpp"
-#include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
 #include "launch/system/process_state.hpp"
-#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -28,18 +24,6 @@ const auto kMarkedLimit = []() noexcept {
   getrlimit(RLIMIT_RTTIME, &limit);
   return limit.rlim_max == RLIM_INFINITY ? RLIMIT_RTTIME : RLIMIT_LOCKS;
 }();
-
-std::vector<pid_t> own_children() {
-  std::vector<pid_t> children;
-  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
-    const Fd list(open((thread.path() / "children").c_str(), O_RDONLY | O_CLOEXEC));
-    if (!list && (errno == ENOENT || errno == ESRCH)) continue;  // the thread has ended
-    const std::string text = read_to_end(checked(list.get(), "cannot list processes"));
-    for (const std::string& child : split(text, " ")) children.push_back(id_in("/proc/" + child));
-  }
-  std::erase(children, 0);
-  return children;
-}
 
 [[gnu::no_sanitize_address]] int found_group(void* /*unused*/) { return setpgid(0, 0); }
 

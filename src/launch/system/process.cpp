@@ -19,6 +19,7 @@
 #include "base/proc.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process_state.hpp"
+#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -83,9 +84,25 @@ bool has_children() {
   return waitid(P_ALL, 0, &any, WEXITED | WNOHANG | WNOWAIT) == 0;
 }
 
-std::vector<pid_t> list_children() {
+std::vector<pid_t> own_children() {
+  std::vector<pid_t> children;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    const Fd list(open((thread.path() / "children").c_str(), O_RDONLY | O_CLOEXEC));
+    if (!list && (errno == ENOENT || errno == ESRCH)) continue;  // the thread has ended
+    const std::string text = read_to_end(checked(list.get(), "cannot list processes"));
+    for (const std::string& child : split(text, " ")) children.push_back(id_in("/proc/" + child));
+  }
+  std::erase(children, 0);
+  return children;
+}
+
+// Reading all of /proc is slow on a crowded host, but some kernels keep no lists.
+std::vector<pid_t> list_children() try {
   if (!has_children()) return {};
+  if (std::vector<pid_t> listed = own_children(); !listed.empty()) return listed;
   return processes_in(children_by_parent()[proc_folder(getpid())]);
+} catch (const std::system_error&) {
+  return {};
 }
 
 std::vector<pid_t> descendants_of(pid_t ancestor) {
