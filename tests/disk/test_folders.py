@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from disk.conftest import results
 from harness.process import eventually
 
 SAMPLE = Path(__file__).parent / "sample-1"
@@ -24,7 +25,7 @@ def test_a_later_job_on_other_machines_restores_what_a_killed_one_synced(folder,
     job.kill()
     for machines in (4, 1):
         later = folder.start(f"bytes={size}", "restore:a", "sync:a", machines=machines).wait()
-        assert "restore:a -> 5\nsync:a -> ok" in later.stdout and later.stderr == ""
+        assert results(later.stdout) == ["5", "ok"] and later.stderr == ""
     assert folder.run(f"bytes={size + 1}", "restore:a") == ["size"]
 
 
@@ -126,12 +127,13 @@ def alter(path):
 @pytest.mark.parametrize("harm", [cut_short, alter, Path.unlink])
 def test_a_restore_that_needs_a_damaged_pack_names_it_and_clears_nothing(folder, harm):
     folder.run("save:1:a", "sync:a", "save:2:b")
-    pack = folder.path / "pack-1-0-2-1"
+    # The empty window of rank 2 may have a pack to itself.
+    pack = min(path for path in folder.path.glob("pack-1-0-2-*") if path.stat().st_size > 0)
     harm(pack)
     before = folder.files()
     for _ in range(2):
         result = folder.start("restore:a", "restore:b").wait()
-        assert "restore:a -> io\nrestore:b -> 2" in result.stdout and str(pack) in result.stderr
+        assert results(result.stdout) == ["io", "2"] and str(pack) in result.stderr
     fatal = folder.start("errors=fatal", "restore:a").wait(check=False)
     assert fatal.returncode != 0 and str(pack) in fatal.stderr
     shown = folder.show()

@@ -54,8 +54,9 @@ def test_a_job_that_is_cut_short_says_that_a_save_is_not_on_disk(folder, gate, s
 
 
 def test_a_pack_over_the_limit_on_file_sizes_fails_only_the_sync(folder):
+    """Each window is over it, since each may get a pack of its own."""
     limit = ["prlimit", f"--fsize={40 << 20}"]
-    job = folder.session("bytes=30000000", "create=1", ranks=2, machines=1, prefix=limit)
+    job = folder.session("bytes=45000000", "create=1", ranks=2, machines=1, prefix=limit)
     assert job.ask("save:1:a", "sync:a", "restore:a") == ["ok", "io", "1"]
     result = job.finish()
     assert result.returncode == 1 and "File too large" in result.stderr

@@ -8,6 +8,7 @@
 //   save FILE                 saves a checkpoint; then rank 0 waits for FILE, the rest as spares
 //   ask FILE                  the same; then the last rank locks rank 0, and says how that went
 //   talk FILE                 passes 1,000 bytes round a ring, and meets, until FILE exists
+//   warned FILE               survives losses until SIGTERM, and then says that it has saved
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <pthread.h>
@@ -121,6 +122,17 @@ static void talk(const char* file) {
   }
 }
 
+static volatile sig_atomic_t warning;
+
+static void note_warning(int number) { warning = number; }
+
+static void save_when_warned(void) {
+  signal(SIGTERM, note_warning);
+  say("ready");
+  while (warning == 0) usleep(10000);
+  say("saved");
+}
+
 static void* idle(void* unused) {
   for (;;) pause();
   return unused;
@@ -168,6 +180,7 @@ int main(int argc, char** argv) {
     if (strcmp(argv[1], "talk") == 0) talk(argv[2]);
     if (strcmp(argv[1], "cycle") == 0) cycle();
     if (strcmp(argv[1], "save") == 0) save(argv[2]);
+    if (strcmp(argv[1], "warned") == 0) save_when_warned();
     MPIX_Comm_get_failed(MPI_COMM_WORLD, &failed);
   } else {
     // Every rank talks to every other, to show that they are one job.

@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import time
+from pathlib import Path
 
 from harness.process import eventually, state
 
@@ -41,6 +42,11 @@ def ready(job, count):
     found = reports(job.output, "ready")
     assert len(found) >= count, job.output
     return found
+
+
+def agent_of(rank):
+    """For a rank from reports()."""
+    return int(Path(f"/proc/{rank['group']}/stat").read_text().split()[3])
 
 
 def stop(pid):

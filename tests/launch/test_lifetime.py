@@ -10,7 +10,16 @@ from pathlib import Path
 import pytest
 
 from harness.process import eventually, state
-from launch.support import SUBJECT, hosts_by_rank, only_message, ready, reports, stop, stop_machine
+from launch.support import (
+    SUBJECT,
+    agent_of,
+    hosts_by_rank,
+    only_message,
+    ready,
+    reports,
+    stop,
+    stop_machine,
+)
 
 
 def test_a_program_that_never_calls_mpi_init_just_runs(mpiexec):
@@ -78,25 +87,21 @@ def test_stopped_ranks_are_resumed_to_save(mpi, stopped):
 
 
 @pytest.mark.parametrize("ctrl_z", [False, True])
-def test_an_expelled_machine_is_not_resumed_to_save(mpi, ctrl_z):
-    script = 'trap "echo saved $$; exit 0" TERM; echo set $$ $PPID; while :; do sleep .1; done'
-    job = mpi.spawn(mpi.mpiexec, "-n", 3, "--machines", 3, "--expel-after", 5, "sh", "-c", script)
-    eventually(lambda: job.output.count("set") == 3)
-    ranks, engines = zip(*(map(int, line.split()[1:]) for line in job.output.splitlines()))
-    agent = int(Path(f"/proc/{engines[0]}/stat").read_text().split()[3])
-    os.killpg(engines[0], signal.SIGSTOP)
+def test_an_expelled_machine_is_not_resumed_to_save(mpi, go, ctrl_z):
+    job = mpi.start(SUBJECT, "warned", go, ranks=3, machines=3, options=["--expel-after", 5])
+    victim = ready(job, 3)[1]
+    stop_machine(victim)
     job.wait_for("was expelled")
-    os.killpg(engines[0], signal.SIGTERM)
+    os.killpg(victim["group"], signal.SIGTERM)
     if ctrl_z:
         os.kill(job.pid, signal.SIGTSTP)
         eventually(lambda: state(job.pid) == "T")
     else:
-        os.kill(agent, signal.SIGTERM)
-        eventually(lambda: not Path(f"/proc/{engines[0]}").exists())
+        os.kill(agent_of(victim), signal.SIGTERM)
+        eventually(lambda: not Path(f"/proc/{victim['group']}").exists())
     os.kill(job.pid, signal.SIGTERM)
     os.kill(job.pid, signal.SIGCONT)
-    saved = re.findall(r"saved (\d+)", job.wait(check=False).stdout)
-    assert set(map(int, saved)) == set(ranks[1:])
+    assert reports(job.wait(check=False).stdout, "saved").keys() == {0, 2}
 
 
 @pytest.mark.unsanitized

@@ -8,7 +8,7 @@ import pytest
 
 from harness.process import eventually
 from launch.sites import SlurmSite
-from launch.support import SUBJECT, hosts_by_rank, ready, reports
+from launch.support import SUBJECT, agent_of, hosts_by_rank, ready, reports, stop
 
 
 @pytest.fixture
@@ -64,7 +64,8 @@ def test_a_node_that_slurm_drains_is_draining_until_it_is_resumed(mpi, site, go)
 def test_a_step_that_slurm_ends_costs_one_node_and_is_explained(mpi, site, go):
     command = [mpi.mpiexec, "--expel-after", 5, mpi.program(SUBJECT), "wait", go]
     job = mpi.spawn(*site.on(0), "salloc", "--no-kill", "-N3", *command)
-    ready(job, 3)
+    # Slurm kills one process after another, and the agent might end by itself in between.
+    stop(agent_of(ready(job, 3)[1]))
     steps = site.run("squeue", "-hs", "-o", "%N %i").stdout.splitlines()
     site.run("scancel", "--signal=KILL", dict(line.split() for line in steps)["host2"])
     job.wait_for("Slurm ended the step on host2: srun: .*Killed")
