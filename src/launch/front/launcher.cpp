@@ -418,6 +418,9 @@ class Launcher {
 
   // A host that missed the order would run on alone, and lose its majority.
   void stop_when_confirmed() {
+    // A scheduler may have stopped and resumed this process meanwhile, and a stop erases SIGCONT.
+    signals_.take_all();
+    if (!stop_by_) return;
     std::vector<MachineId> awaited;
     for (const auto& [place, agent] : agents_.entries()) {
       if (!agent.joining && !agent.suspended && !agent.ended && !plan_.hosts[place].local)
@@ -430,8 +433,7 @@ class Launcher {
     raise(SIGSTOP);
     resume();
     // Before the agents' reports: a SIGTERM that they had too may have ended the job meanwhile.
-    while (signals_.take_one()) {
-    }
+    signals_.take_all();
   }
 
   // By a few hosts, since the first may be as far from them as this one is.

@@ -270,6 +270,11 @@ bool Signals::take_one() {
   return true;
 }
 
+void Signals::take_all() {
+  while (take_one()) {
+  }
+}
+
 void block_signals(std::initializer_list<int> signals) {
   const sigset_t set = signal_set(signals);
   sigprocmask(SIG_BLOCK, &set, nullptr);

@@ -68,6 +68,7 @@ class Signals {
 
   // Handles one pending signal without waiting for the poller. False if there is none.
   bool take_one();
+  void take_all();
 
  private:
   std::function<void(int)> handler_;
