@@ -100,6 +100,9 @@ class Loop final : public Engine, Machine::Host {
     machine_.stop_attempt(id, cause, why);
   }
   void doom_attempt(WorldId id) override { machine_.doom_attempt(id); }
+  void doubt_attempt(WorldId id, const std::string& why) override {
+    machine_.doubt_attempt(id, why);
+  }
   void step_ended(WorldId id, const Verdict& verdict) override { machine_.step_ended(id, verdict); }
   void admit(std::uint64_t token, const MachineEntry& entry) override {
     machine_.admit(token, entry);

@@ -66,6 +66,7 @@ class Engine {
   virtual void stop_attempt(WorldId world, protocol::AttemptCause cause,
                             const std::string& why) = 0;
   virtual void doom_attempt(WorldId world) = 0;
+  virtual void doubt_attempt(WorldId world, const std::string& why) = 0;
   virtual void step_ended(WorldId world, const protocol::Verdict& verdict) = 0;
   // For a host that wants to join: see protocol::Membership::admit(). Once it has been added, one
   // of the other two must follow.

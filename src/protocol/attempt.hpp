@@ -61,10 +61,11 @@ struct AttemptResult {
 struct AttemptProgress {
   static constexpr std::size_t kLongestReason = 600;
   enum Flag : std::uint8_t {
-    kWarned = 1,  // its ranks get SIGTERM
-    kDoomed = 2,  // all of it is killed at once
-    kPassed = 4,  // its first machine has found the member done, which overrules any cause
-    kFlawed = 8,  // it may run to its end, but cannot make the member done
+    kWarned = 1,    // its ranks get SIGTERM
+    kDoomed = 2,    // all of it is killed at once
+    kPassed = 4,    // its first machine has found the member done, which overrules any cause
+    kFlawed = 8,    // it may run to its end, but cannot make the member done
+    kInDoubt = 16,  // a signal may have cut it short, so only a check can find it done
   };
 
   AttemptResult result;

@@ -155,6 +155,13 @@ void Machine::doom_attempt(WorldId id) {
   note_in_attempt(worlds_.at(id), {.flags = AttemptProgress::kDoomed});
 }
 
+void Machine::doubt_attempt(WorldId id, const std::string& why) {
+  LocalWorld& world = worlds_.at(id);
+  if (!state_of_attempt(world)) return;
+  note_in_attempt(world,
+                  {{.cause = AttemptCause::kKilled, .reason = why}, AttemptProgress::kInDoubt});
+}
+
 void Machine::kill_attempt(LocalWorld& world) {
   if (std::exchange(world.attempt.is_killed, true)) return;
   for (LocalRank& rank : world.ranks) rank.dismissed |= !rank.ended;
@@ -204,7 +211,7 @@ void Machine::judge_attempt(LocalWorld& world, const AttemptState& state) {
                                    .suspect = progress.result.suspect}});
   } else if (attempts_->has_check()) {
     run_step(world, AttemptStep::kCheck);
-  } else if (!progress.has(AttemptProgress::kWarned)) {
+  } else if (!progress.has(AttemptProgress::kWarned) && !progress.has(AttemptProgress::kInDoubt)) {
     world.progress.attempt.flags |= AttemptProgress::kPassed;
   }
 }

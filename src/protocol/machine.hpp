@@ -121,6 +121,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   // ranks warned on all its machines, and the second has it killed there.
   void stop_attempt(WorldId id, AttemptCause cause, const std::string& why);
   void doom_attempt(WorldId id);
+  void doubt_attempt(WorldId id, const std::string& why);
   void step_ended(WorldId id, const Verdict& verdict);
   // See Membership for these five.
   void admit(std::uint64_t token, const MachineEntry& entry);

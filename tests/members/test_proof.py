@@ -95,6 +95,22 @@ def test_sigterm_may_reach_children_first(ensemble: Ensemble, step: str, trap: s
     assert causes(ensemble) == {"0": ["stopped"]}
 
 
+@pytest.mark.parametrize("sender", ["command", "scheduler"])
+@pytest.mark.parametrize(
+    "check, wanted", [("", ["killed", None]), ("true", [None]), ("test -e whole", ["killed", None])]
+)
+def test_only_a_check_can_pass_an_attempt_that_was_warned_by_sigusr1(
+    ensemble: Ensemble, sender: str, check: str, wanted: list
+) -> None:
+    model = shell(f"trap 'exit 0' USR1; {WAIT}; touch whole")
+    run = ensemble.start(ONE, *(["--check", check] if check else []), command=model)
+    rank = await_pid(ensemble)
+    for pid in [run.pid] if sender == "command" else [engine_of(rank), rank]:
+        os.kill(pid, signal.SIGUSR1)
+    ensemble.end(run, 0)
+    assert causes(ensemble) == {"0": wanted}
+
+
 @pytest.mark.parametrize("fate", ["late", "late-wrapped", "abort-0"])
 def test_ranks_that_were_cut_short_make_no_member_done(ensemble: Ensemble, fate: str) -> None:
     (ensemble.home / "names").write_text(fate)

@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <cstring>
 
 #include "base/format.hpp"
 #include "base/local_socket.hpp"
@@ -99,11 +100,13 @@ Attempts::Attempts(std::shared_ptr<const LaterRanks> machine, MachineId self, Ra
 void Attempts::start(engine::Engine& engine, int lifeline) {
   engine_ = &engine;
   errands_->watch(engine.poller(), [this] { errands_->run(); });
-  termination_.emplace(engine.poller(), std::initializer_list<int>{SIGTERM}, [this](int) {
-    had_sigterm_ = true;
-    close();
-    handlers_.terminated();
-  });
+  signals_.emplace(engine.poller(), std::initializer_list<int>{SIGTERM, SIGINT, SIGUSR1, SIGUSR2},
+                   [this](int signal) {
+                     if (signal != SIGTERM) return note_signal(signal);
+                     had_sigterm_ = true;
+                     close();
+                     handlers_.terminated();
+                   });
   Pipe pipe = make_pipe();
   reports_ = std::move(pipe.read);
   set_nonblocking(reports_.get());
@@ -226,7 +229,7 @@ void Attempts::conclude_step(WorldId world, const Verdict& verdict) {
     attempt.verdict = verdict;
     return;
   }
-  termination_->take_one();
+  signals_->take_all();
   const bool is_in_doubt =
       had_sigterm_ && (attempt.step == AttemptStep::kCheck || attempt.strays.any_has_ended());
   end_step(world, is_in_doubt ? Verdict{.status = 1} : verdict);
@@ -345,7 +348,7 @@ void Attempts::expect_close() {
 void Attempts::process_ended(Attempt& attempt) {
   advance_clock();
   if (!*attempt.is_killed) attempt.judge_at = clock_.running() + kSignalLag;
-  termination_->take_one();
+  signals_->take_all();
   if (expects_close_ && !is_closed_) close();
 }
 
@@ -353,6 +356,12 @@ void Attempts::close() {
   is_closed_ = true;
   engine_->close_slots();
   for (const auto& [world, attempt] : attempts_) watch(world, attempt);
+}
+
+void Attempts::note_signal(int signal) {
+  const std::string why = formatted("signal {} ({}) may have cut it short, and no --check passed",
+                                    signal, strsignal(signal));
+  for (const auto& [world, attempt] : attempts_) engine_->doubt_attempt(world, why);
 }
 
 void Attempts::advance_clock() {

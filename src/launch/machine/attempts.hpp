@@ -23,6 +23,8 @@ class Attempts final : public protocol::AttemptHost {
   void expect_close();
   // They have had it, or the agent has it sent. So those on other machines must get it.
   void close();
+  // The ranks get a signal on which a model may save, and exit with 0 before it has finished.
+  void note_signal(int signal);
 
   std::function<RankSpec()> specify_rank(Rank rank) const;
   void rank_not_started(Rank rank, const std::string& why);
@@ -83,7 +85,7 @@ class Attempts final : public protocol::AttemptHost {
   RunningClock clock_{read_clock, 1s};
   const std::shared_ptr<Errands> errands_ = std::make_shared<Errands>();
   std::map<WorldId, Attempt> attempts_;
-  std::optional<Signals> termination_;
+  std::optional<Signals> signals_;
   Fd reports_;
   std::optional<RankStarter> starter_;  // of commands, each under its attempt's first rank
   Time woke_at_{};

@@ -258,6 +258,7 @@ class MachineSupervisor final : public engine::Supervisor {
     if (type == "close_slots") engine_->close_slots();
     if (type == "output_lost" && !attempts_) engine_->note_lost_output();
     if (type == "release_end" && message.at("hold") == holds_) engine_->release_end();
+    if (attempts_ && type == "signal") attempts_->note_signal(message.at("signal"));
     if (type == "signal") ranks_.signal_all(message.at("signal"));
   }
 
