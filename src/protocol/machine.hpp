@@ -14,6 +14,7 @@
 #include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/health/monitor.hpp"
 #include "protocol/link/alibi.hpp"
+#include "protocol/link/panel.hpp"
 #include "protocol/link/path_load.hpp"
 #include "protocol/link/sounder.hpp"
 #include "protocol/revocations.hpp"
@@ -136,7 +137,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   // The machines to begin a run of trials with: see Stalls.
   std::vector<MachineId> witnesses();
   // That many have passed in a row. Returns whether the run should go on.
-  bool trial_passed(std::uint64_t trials);
+  bool trial_passed(MachineId witness, std::uint64_t trials);
   // It has answered that many of another machine's in a row. Returns whether to dial it in return.
   bool trial_answered(std::uint64_t trials);
   // A witness has dialled this machine in return.
@@ -376,6 +377,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   LeaseClock lease_clock_;
   PathLoad path_load_;
   Alibi alibi_;
+  Panel panel_;
   Time called_back_at_ = kLongAgo;
   health::Monitor monitor_{[this] { return host_.read_clock(); },
                            std::bind_front(&Host::send_datagram, &host_)};

@@ -21,6 +21,15 @@ void add_strangers(std::vector<MachineId>& found, std::size_t machines, Time now
   }
 }
 
+std::vector<MachineId> panel_of(MachineId self, std::size_t machines, const Membership& all) {
+  std::vector<MachineId> others;
+  for (std::size_t step = 1; step < machines; ++step) {
+    const auto each = static_cast<MachineId>((self + step) % machines);
+    if (!is_parted(all.state(each))) others.push_back(each);
+  }
+  return Panel::among(others);
+}
+
 }  // namespace
 
 std::vector<MachineId> Machine::witnesses() {
@@ -31,6 +40,9 @@ std::vector<MachineId> Machine::witnesses() {
     };
     std::vector<MachineId> found = all.witnesses();
     if (!found.empty()) {
+      for (const MachineId each : panel_of(self_, directory_.machines(), all)) {
+        if (std::ranges::count(found, each) == 0) found.push_back(each);
+      }
       // Every neighbour may be at fault itself, and the stuck pair may connect the other way.
       add_strangers(found, directory_.machines(), now, is_live);
       add_strangers(found, directory_.machines(), now,
@@ -53,11 +65,18 @@ std::vector<MachineId> Machine::witnesses() {
   });
 }
 
-bool Machine::trial_passed(std::uint64_t trials) {
-  tell_membership(&Membership::trial_passed, trials);
+bool Machine::trial_passed(MachineId witness, std::uint64_t trials) {
+  const bool is_long = trials == Stalls::kLongRun;
+  if (is_long) panel_.note_long_run(witness, running());
+  const bool has_panel =
+      is_long && ask_membership([this](const Membership& all) {
+        return panel_.has_majority(panel_of(self_, directory_.machines(), all), running());
+      });
+  tell_membership(&Membership::trial_passed, has_panel ? trials + 1 : trials);
   alibi_.prove(running());
   const bool can_be_dialled = running() - called_back_at_ < timing::kStallLimit;
-  return !witnesses().empty() && (can_be_dialled || trials < Stalls::kMostTrialsOneWay);
+  return !witnesses().empty() &&
+         trials < (can_be_dialled ? Stalls::kLongRun : Stalls::kMostTrialsOneWay);
 }
 
 // This is all that a machine can show if firewalls let it dial nobody.

@@ -198,7 +198,7 @@ void Connections::established(const SocketPtr& socket, MachineId id, const Hello
       dial({id, kCallBack}, 0);
     if (hello.dialler != node_.id) return;  // the dialler resets it
     simulation_.statistics.count("trials passed");
-    if (machine.trial_passed(hello.dial_number)) dial(link, hello.dial_number + 1);
+    if (machine.trial_passed(id, hello.dial_number)) dial(link, hello.dial_number + 1);
     return socket->reset();
   }
   if (is_stream) {

@@ -65,7 +65,7 @@ Streams::~Streams() {
 
 void Streams::established(Fd socket, MachineId id, const Hello& hello) {
   if (hello.link_index == Hello::kTrial && hello.dialler == self_ &&
-      machine_.trial_passed(hello.dial_number)) {
+      machine_.trial_passed(id, hello.dial_number)) {
     connector_.dial({id, Hello::kTrial}, hello.dial_number + 1);
   }
   if (hello.link_index == Hello::kTrial && hello.dialler != self_ &&

@@ -1,0 +1,21 @@
+# A rack's bad uplink got the healthy host with the hot queue expelled
+
+**Found by** a tester (a model).
+
+**How it showed.** Two of eight hosts were behind an uplink that blocked TCP, dropped large packets or lost 55%. The host that they wrote to was expelled, with its windows, and they stayed.
+
+**Cause.** A grade took a run of trials with any one witness, so the two gave each other the best. The tie then went against the machine in the most pairs, which a hot target always is.
+
+**Fix.** A new best grade takes long runs with most of a panel of nine, spread evenly over the host list. The lower grades keep their order, so jobs in which nobody can earn it are judged as before.
+
+| Not built | Why |
+|---|---|
+| Ignore a witness that is in a stuck pair itself | An idle host in the same rack is in none |
+| Grade by the number of witnesses | Two healthy ends would differ by chance, and a host with many cut paths could outlast them all |
+| A majority of the whole job | A thousand machines cannot be tried in the second that trials have |
+
+**Cost.** Up to eight more runs of trials twice a second, while a complaint stands and the machine lacks the best grade. Nothing without a fault.
+
+**What is left,** by reading. A target whose own path is full cannot earn the grade, and still ties with such a rack.
+
+**Test.** `links/bad_uplink`. Both lines expelled host 1 without the fix.
