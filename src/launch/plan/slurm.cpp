@@ -87,6 +87,28 @@ std::map<std::string, Strings> node_addresses(const std::string& nodes) {
   return addresses;
 }
 
+// One id can bring the records of a whole array, or of all of an allocation's components.
+Strings record_of_job(const std::string& id) {
+  Strings record;
+  bool is_own = false;
+  for (const std::string& line : lines_from({"scontrol", "--details", "show", "job", id})) {
+    if (line.starts_with("JobId=")) is_own = line.starts_with("JobId=" + id + " ");
+    if (is_own) record.push_back(line);
+  }
+  return record;
+}
+
+bool has_ended(const Strings& job_record) {
+  const Strings ends = split(
+      "BOOT_FAIL CANCELLED COMPLETED COMPLETING DEADLINE FAILED NODE_FAIL OUT_OF_MEMORY PREEMPTED "
+      "TIMEOUT",
+      " ");
+  return std::ranges::any_of(job_record, [&](const std::string& line) {
+    const Strings words = split(line, " =");
+    return words.size() > 1 && words[0] == "JobState" && std::ranges::count(ends, words[1]) > 0;
+  });
+}
+
 // From lines such as "Nodes=n[1-2] CPU_IDs=0-3 Mem=0 GRES=gpu:a100:2(IDX:0-1)".
 std::map<std::string, std::size_t> node_gpus(const Strings& job_record) {
   std::map<std::size_t, Strings> by_count;
@@ -149,8 +171,8 @@ std::vector<HostEntry> hosts_of(int component) {
   const std::string nodes = variable(name_in(component, "SLURM_JOB_NODELIST"));
   const Strings names = expand_names({nodes});
   const auto counts = expand_counts(variable(name_in(component, "SLURM_TASKS_PER_NODE")));
-  const Strings job_record = lines_from(
-      {"scontrol", "--details", "show", "job", variable(name_in(component, "SLURM_JOB_ID"))});
+  const Strings job_record = record_of_job(variable(name_in(component, "SLURM_JOB_ID")));
+  const bool is_over = has_ended(job_record);
   const std::set<std::string> present = present_nodes(job_record);
   auto addresses = node_addresses(nodes);
   auto gpus = node_gpus(job_record);
@@ -160,7 +182,7 @@ std::vector<HostEntry> hosts_of(int component) {
   Strings lost;
   for (std::size_t i = 0; i < names.size(); ++i) {
     const std::string& name = names[i];
-    if (!present.empty() && !present.contains(name)) {
+    if (is_over || (!present.empty() && !present.contains(name))) {
       lost.push_back(name);
       continue;
     }
@@ -172,7 +194,9 @@ std::vector<HostEntry> hosts_of(int component) {
                      .slurm = {name, component, gpus[name]},
                      .failure_domain = boost::to_lower_copy(domains[name])});
   }
-  if (hosts.empty()) throw UserError(formatted("the allocation no longer has {}", nodes), 1);
+  // Slurm starts no step without the first component.
+  if (hosts.empty() && (component == SlurmShare::kWhole || component == 0))
+    throw UserError(formatted("the allocation no longer has {}", nodes), 1);
   if (!lost.empty()) {
     write_all(STDERR_FILENO,
               formatted("tidelock: the allocation no longer has {}\n", fmt::join(lost, ", ")));
