@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model).
 
-**How it showed.** Two of eight hosts were behind an uplink that blocked TCP, dropped large packets or lost 55%. The host that they wrote to was expelled, with its windows, and they stayed.
+**How it showed.** Two of eight hosts were behind an uplink that blocked TCP, dropped large packets or lost 55%. The host that they wrote to was expelled, with its windows, and they stayed. When all wrote to all, the rack went and a healthy host with it, in 7 of 9 runs. That case passed 3 of 3 after the fix.
 
 **Cause.** A grade took a run of trials with any one witness, so the two gave each other the best. The tie then went against the machine in the most pairs, which a hot target always is.
 

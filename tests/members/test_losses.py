@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import signal
 import subprocess
 import time
@@ -249,3 +250,13 @@ def test_a_run_outlasts_a_log_that_cannot_be_written_for_a_while(ensemble):
     log.unlink()
     ensemble.end(job, 0)
     assert ensemble.done() == {"0": 1}
+
+
+@pytest.mark.parametrize("deleted, previous", [("0", ""), ("0/2", "1")])
+def test_an_attempt_is_not_sent_to_a_deleted_folder(ensemble, deleted, previous):
+    options = ("--members 1 -n 1 --max-retries 1", "--prepare", 'echo "$TIDELOCK_PREVIOUS" > from')
+    for _ in range(2):
+        ensemble.run(*options, command=["false"], status=1)
+    shutil.rmtree(ensemble.state / deleted)
+    ensemble.run(*options, "--retry-failed", command=["false"], status=1)
+    assert os.path.basename((ensemble.state / "0/3/from").read_text().strip()) == previous

@@ -107,10 +107,9 @@ AttemptSetup Ensemble::setup(protocol::AttemptId id) {
   const auto path_of = [name, files = files_](std::uint32_t number) {
     return files->path_of(attempt_folder(name, number));
   };
-  // The machines may never have heard that an attempt began to run, but its folder says so.
   const auto environment = [=] {
     Strings all = settings;
-    if (const std::uint32_t previous = std::max(known, folder->last_prepared(name, id.number)))
+    if (const std::uint32_t previous = folder->previous(name, id.number, known))
       all.push_back("TIDELOCK_PREVIOUS=" + path_of(previous));
     return all;
   };

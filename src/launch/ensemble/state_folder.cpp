@@ -84,6 +84,16 @@ std::string describe(const ensemble::Model& model) {
   return formatted("-n {} -- {}", model.ranks, fmt::join(model.command, " "));
 }
 
+// The latest first. The machines may never have heard that an attempt began to run, but its mark
+// says so.
+auto prepared_before(std::uint32_t number, const Strings& names, std::uint32_t known) {
+  std::set<std::uint32_t, std::greater<>> found{known};
+  for (const std::string& name : names) {
+    if (const auto each = number_after(kPrepared, name); each < number) found.insert(each);
+  }
+  return found;
+}
+
 }  // namespace
 
 std::optional<History> read_history(FileTree& files) {
@@ -258,7 +268,7 @@ void StateFolder::make_attempt(const std::string& member, std::uint32_t number,
     files_.make_folder(member);
     // Those before it may have been cut short before they had their folders.
     const Strings names = files_.list(member);
-    for (auto each = std::max(prepared, last_prepared(member, number)) + 1; each < number; ++each) {
+    for (auto each = *prepared_before(number, names, prepared).begin() + 1; each < number; ++each) {
       if (std::ranges::count(names, std::to_string(each)) == 0)
         files_.make_folder(attempt_folder(member, each));
     }
@@ -272,13 +282,13 @@ void StateFolder::mark_prepared(const std::string& member, std::uint32_t number)
   files_.sync("");
 }
 
-std::uint32_t StateFolder::last_prepared(const std::string& member, std::uint32_t before) {
-  std::uint32_t last = 0;
-  for (const std::string& name : files_.list(member)) {
-    if (const auto number = number_after(kPrepared, name); number < before)
-      last = std::max(last, number);
+std::uint32_t StateFolder::previous(const std::string& member, std::uint32_t number,
+                                    std::uint32_t prepared) {
+  const Strings names = files_.list(member);
+  for (const std::uint32_t each : prepared_before(number, names, prepared)) {
+    if (std::ranges::count(names, std::to_string(each)) > 0) return each;
   }
-  return last;
+  return 0;
 }
 
 void StateFolder::try_writing() {

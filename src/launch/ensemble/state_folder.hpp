@@ -46,8 +46,10 @@ class StateFolder {
   // For an attempt's machines, on any thread. `prepared` is as in the member's history.
   void make_attempt(const std::string& member, std::uint32_t number, std::uint32_t prepared = 0);
   void mark_prepared(const std::string& member, std::uint32_t number);
-  // The last attempt before that one which was so marked, or 0.
-  std::uint32_t last_prepared(const std::string& member, std::uint32_t before);
+  // The last attempt before `number` that was prepared, and whose folder has not been deleted, or
+  // 0.
+  std::uint32_t previous(const std::string& member, std::uint32_t number,
+                         std::uint32_t prepared = 0);
   // Fails if the run has lost the folder, or that has no room.
   void try_writing();
 
