@@ -92,7 +92,9 @@ void File::end_merges() {
 File& begin_call(MPI_File handle) {
   message::begin_call();
   port::poll();  // a program may poll the file while others wait for its nonblocking call
-  return files.get(handle);
+  File& file = files.get(handle);
+  if (holds_window_lock()) file.storage->job_marks.refresh();
+  return file;
 }
 
 ErrhandlerSlot& default_errhandler() {

@@ -175,8 +175,7 @@ std::optional<Rank> stopped_holder(const Storage& storage, Patience patience) {
 
 void refuse_stopped_holder(const Storage& storage) {
   const port::Entry entry;
-  const std::optional<Rank> holder =
-      stopped_holder(storage, holds_lock_with_handler() ? Patience::kBounded : storage.patience());
+  const std::optional<Rank> holder = stopped_holder(storage, patience_at(storage));
   if (port::expelled()) throw Error(MPIX_ERR_UNREACHABLE, "this rank's machine has been expelled");
   if (holder) {
     throw Error(MPIX_ERR_UNREACHABLE, "world rank {} has locked {}, and does not answer", *holder,
@@ -309,9 +308,17 @@ Guard::Attempt Guard::try_lock() {
   return attempt.has_lock() && is_written_unlocked(storage_) ? Attempt{} : attempt;
 }
 
+Patience patience_at(const Storage& storage) {
+  return holds_lock_with_handler() ? Patience::kBounded : storage.patience();
+}
+
+bool is_silent(Rank rank, Patience patience) {
+  return port::cut_off(rank) || (patience == Patience::kBounded && port::silent(rank));
+}
+
 bool is_stopped(Rank rank, Patience patience) {
-  return port::failed(rank) || port::cut_off(rank) ||
-         (patience == Patience::kBounded && (port::paused(rank) || port::silent(rank)));
+  return port::failed(rank) || is_silent(rank, patience) ||
+         (patience == Patience::kBounded && port::paused(rank));
 }
 
 void await_readers(const Storage& storage, ByteSpan bytes) {

@@ -66,7 +66,10 @@ class Guard {
 void await_writers(Storage& storage, ByteSpan bytes);
 // Waits until nobody has a lock of any kind on the bytes, and takes none.
 void await_readers(const Storage& storage, ByteSpan bytes);
-// Whether a wait with that patience gives the rank up.
+// The file's, unless a window's lock with a handler bounds it.
+Patience patience_at(const Storage& storage);
+// Whether a wait with that patience gives up the rank's machine, and the rank.
+bool is_silent(Rank rank, Patience patience);
 bool is_stopped(Rank rank, Patience patience);
 // Whether anything else, such as the program, has a lock on the file.
 bool is_locked(const Storage& storage);

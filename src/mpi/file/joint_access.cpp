@@ -1,9 +1,13 @@
 #include "mpi/file/joint_access.hpp"
 
+#include <mpi-ext.h>
+
 #include <thread>
 
 #include "mpi/file/merge.hpp"
+#include "mpi/file/others_locks.hpp"
 #include "mpi/file/share.hpp"
+#include "mpi/file/turns.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
@@ -128,15 +132,35 @@ void JointAccess::forbid_waiting() {
 }
 
 void JointAccess::finish_before_unlock() {
-  if (!is_due_ || !first_error_.good()) return;
+  if (!is_unwritten()) return;
   unlock_error_.attempt([&] {
-    const Guard guard(access_->storage, Survey::of(access_->walk).span, Guard::Use::kWrite,
-                      access_->need);
-    refuse_if_replaced();
-    // The turns have gone on during those waits.
-    if (is_due_ && first_error_.good()) write_part();
+    while (const std::optional<Rank> stopped = write_out_of_turn()) {
+      port::wait_until([&] {
+        if (is_unwritten() && is_stopped(*stopped, patience_at(access_->storage))) {
+          throw Error(MPIX_ERR_UNREACHABLE,
+                      "world rank {} may have lost a lock that guards {}, and does not answer",
+                      *stopped, file_->name);
+        }
+        return !is_unwritten() || !is_stopped(*stopped, Patience::kBounded);
+      });
+    }
   });
   is_due_ = false;
+}
+
+// The turns go on during these waits, and may end the call.
+std::optional<Rank> JointAccess::write_out_of_turn() {
+  if (!is_unwritten()) return std::nullopt;
+  const Guard guard(access_->storage, Survey::of(access_->walk).span, Guard::Use::kWrite,
+                    access_->need);
+  refuse_if_replaced();
+  const Group& group = *file_->comm->group;
+  OthersLocks others(group);
+  for (const Time began = read_clock(); is_unwritten() && !others.test(); port::wait()) {
+    if (others.stopped() && must_let_go(group, began)) return others.stopped();
+  }
+  if (is_unwritten()) write_part();
+  return std::nullopt;
 }
 
 void JointAccess::write_part() {

@@ -18,8 +18,8 @@ class JointAccess final : public rma::LockedWork {
   void place(const std::function<MPI_Offset()>& find);
   // For a nonblocking call, whose later steps may run while input is handled.
   void forbid_waiting();
-  // An unlock may not wait for the other ranks, which may need that lock to reach the call. So it
-  // writes this rank's part, if that has not had its turn, under this rank's locks alone.
+  // An unlock may not wait for the other ranks' calls, since they may need that lock to get there.
+  // So it writes this rank's part, if that has not had its turn.
   void finish_before_unlock() override;
 
   collective::Routine run(collective::Exchange& exchange);
@@ -30,6 +30,9 @@ class JointAccess final : public rma::LockedWork {
 
  private:
   void end_with_file();
+  bool is_unwritten() const { return is_due_ && first_error_.good(); }
+  // Returns a rank that has stopped, if it has let go of the file's lock on that account.
+  std::optional<Rank> write_out_of_turn();
   void write_part();
   void await_earlier_holders();
   collective::Routine once_free(collective::Exchange& exchange, std::function<void()> action);

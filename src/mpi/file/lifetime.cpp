@@ -16,6 +16,7 @@
 #include "mpi/file/guard.hpp"
 #include "mpi/file/lock_check.hpp"
 #include "mpi/file/names.hpp"
+#include "mpi/file/others_locks.hpp"
 #include "mpi/file/revoked_close.hpp"
 #include "mpi/file/turns.hpp"
 #include "mpi/message/progress.hpp"
@@ -157,6 +158,7 @@ void open_everywhere(File& file, MPI_Info info) {
     file.hints.adopt(info_of(info));
     file.storage.emplace(path_of(file.name), flags_of(file.mode) & mask,
                          permissions_in(info_of(info)), patience_of(comm));
+    file.storage->job_marks.refresh();
     if (comm.size() == 1) return;
     file.shared_pointer.open(*file.storage, first.token, comm.rank() == 0 ? O_CREAT : 0,
                              comm.size());
@@ -338,6 +340,7 @@ void File_open(MPI_Comm comm, const char* filename, int amode, MPI_Info info, MP
   *fh = MPI_FILE_NULL;
   const auto file = std::make_shared<File>();
   message::begin_call();
+  answer_for_own_locks();
   const ContextId parent = intracomm_of(comm).context;
   file->comm = duplicate(intracomm_of(comm));
   file->revocation.emplace(parent, file->comm->context);

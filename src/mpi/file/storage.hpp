@@ -9,6 +9,7 @@
 #include "base/ids.hpp"
 #include "mpi/core/error.hpp"
 #include "mpi/datatype/datatype.hpp"
+#include "mpi/file/job_marks.hpp"
 #include "mpi/file/own_fd.hpp"
 
 namespace tidelock::mpi::file {
@@ -74,6 +75,7 @@ class Storage {
   // may never look, so the first is printed too.
   [[noreturn]] void throw_aloud(const Error& error);
 
+  mutable JobMarks job_marks{*this};
   std::mutex locking;            // the threads share one set of locks, and these two
   const void* holder = nullptr;  // the Guard that has them
   std::shared_ptr<const void> substitute;

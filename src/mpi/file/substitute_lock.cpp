@@ -18,6 +18,12 @@ bool has_only_its_name(const Storage& file) {
   return fstat(file.fd(), &about) == 0 && about.st_nlink == 1 && file.has_its_name();
 }
 
+[[noreturn]] void refuse_unseen_lock(const Storage& file, const std::string& folder) {
+  throw Error(MPI_ERR_FILE_IN_USE,
+              "a rank may be changing {}, and its lock in {} cannot be opened from here",
+              file.path(), folder);
+}
+
 }  // namespace
 
 void open_nearest(std::optional<Storage>& opened, std::string folder, Patience patience) {
@@ -69,8 +75,11 @@ bool SubstituteLock::try_take(ByteSpan badge) {
   is_held_ = !is_librarys(obstacle(fd, F_WRLCK, byte())) && storage_->has_its_name();
   if (!is_held_) return false;
   if (file_.is_local()) return !second_ || second_->try_take(badge);
-  if (!set_lock_mark(file_.fd(), folder_) && !has_only_its_name(file_)) {
-    throw Error(MPI_ERR_IO, "it has another name, and takes no extended attribute");
+  if (!set_lock_mark(file_.fd(), folder_)) {
+    // Whoever opens the file by a later name then finds the mark.
+    if (!file_.job_marks.try_set()) return false;
+    if (!has_only_its_name(file_))
+      throw Error(MPI_ERR_IO, "it has another name, and takes no extended attribute");
   }
   return !is_taken_where_marked();
 }
@@ -92,10 +101,14 @@ bool SubstituteLock::is_taken_where_marked() {
       remove_lock_mark(file_.fd(), mark.folder);
     } else if (!second_->was_found_ &&
                std::ranges::count(lock_marks(file_.fd(), file_.path()), mark) != 0) {
-      throw Error(MPI_ERR_FILE_IN_USE,
-                  "a rank may be changing {}, and its lock in {} cannot be opened from here",
-                  file_.path(), mark.folder);
+      refuse_unseen_lock(file_, mark.folder);
     }
+  }
+  // These marks outlast the hidden file, so only a folder that is out of reach leaves a doubt.
+  for (const auto& [folder, is_of_live_rank] : file_.job_marks.elsewhere()) {
+    second_ = std::make_unique<SubstituteLock>(file_, folder);
+    if (second_->is_taken_here()) return true;
+    if (is_of_live_rank && access(folder.c_str(), X_OK) != 0) refuse_unseen_lock(file_, folder);
   }
   return false;
 }

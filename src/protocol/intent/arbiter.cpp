@@ -134,6 +134,7 @@ std::optional<Rank> Arbiter::stuck_member() const {
 
 // The member must learn of it even if this machine is lost before the member is heard again.
 void Arbiter::overtake(Rank member) {
+  self_.host.note_loser(member);
   self_.send(member, {.step = Step::kOvertake, .intent = goal_});
   if (const auto successor = self_.successor()) {
     self_.send(*successor, {.number = member, .step = Step::kPassOn, .intent = goal_});

@@ -1,0 +1,94 @@
+// mpiexec -n 4 --machines 4 --hold-limit 1. kWriter has all the bytes of a nonblocking collective
+// write with kMate, and unlocks a lock of its own before kMate has made the call. kMate has taken
+// another lock, by MPI_Win_lock_all if the last argument is "all", and is never paused.
+//   away       kMate keeps it, and makes no MPI call. The unlock must write, and not wait for one
+//   lost       it has passed to kNext, whose write must stay
+//   orphan     the same, and its target's machine has crashed since
+//   recovered  it has passed on, but kMate has unlocked since. The unlock must write
+#include <mpi-ext.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+enum { kWriter, kMate, kNext, kTarget };
+
+static const char* scene;
+static int locks_all;
+static MPI_Win guarding, unrelated;
+
+static int is(const char* name) { return strcmp(scene, name) == 0; }
+static void cue(int peer) { MPI_Send(0, 0, MPI_INT, peer, 0, MPI_COMM_WORLD); }
+static void await(int peer) { MPI_Recv(0, 0, MPI_INT, peer, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE); }
+static void let_go(void) {
+  locks_all ? MPI_Win_unlock_all(guarding) : MPI_Win_unlock(kTarget, guarding);
+}
+
+static int write_and_unlock(MPI_File file) {
+  char found = 0;
+  MPI_Request request;
+  await(is("away") ? kMate : kNext);
+  if (is("orphan")) cue(kTarget), await(kTarget);
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kNext, 0, unrelated);
+  MPI_File_iwrite_at_all(file, 0, "w", 1, MPI_CHAR, &request);
+  MPI_Win_unlock(kNext, unrelated);
+  MPI_File_read_at(file, 0, &found, 1, MPI_CHAR, MPI_STATUS_IGNORE);
+  is("away") ? (void)fclose(fopen("unlocked", "w")) : cue(kMate);
+  const int error = MPI_Wait(&request, MPI_STATUS_IGNORE);
+  const int ok = is("away") || is("recovered") ? !error && found == 'w' : error && found == 'n';
+  printf("RESULT name=unlock_part ok=%d found=%d error=%d\n", ok, found, error);
+  return ok;
+}
+
+static void hold(MPI_File file) {
+  MPI_Request request;
+  if (locks_all) {
+    MPI_Win_lock_all(0, guarding);
+  } else {
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, guarding), MPI_Win_flush(kTarget, guarding);
+  }
+  cue(is("away") ? kWriter : kNext);
+  while (is("away") && access("unlocked", F_OK) != 0) usleep(1000);
+  if (is("recovered")) await(kNext), let_go(), cue(kNext);
+  if (!is("away")) await(kWriter);
+  MPI_File_iwrite_at_all(file, 0, "", 0, MPI_CHAR, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  if (!is("recovered")) let_go();
+}
+
+static void take_over(MPI_File file) {
+  int reports;
+  await(kMate);
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, guarding);
+  MPIX_Win_reclaim_count(guarding, kTarget, &reports);
+  MPI_File_write_at(file, 0, "n", 1, MPI_CHAR, MPI_STATUS_IGNORE);
+  MPI_Win_unlock(kTarget, guarding);
+  if (is("recovered")) cue(kMate), await(kMate);
+  cue(kWriter);
+}
+
+int main(int argc, char** argv) {
+  int rank, ok = 1, *base;
+  MPI_Comm pair;
+  MPI_File file;
+  scene = argv[1], locks_all = strcmp(argv[argc - 1], "all") == 0;
+  MPI_Init(&argc, &argv);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_split(MPI_COMM_WORLD, rank == kMate ? kWriter : rank, rank, &pair);
+  MPI_File_open(pair, "record", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+  MPI_Win_allocate(4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &guarding);
+  MPI_Win_allocate(4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &unrelated);
+  MPI_Win_set_errhandler(guarding, MPI_ERRORS_RETURN);
+  MPI_Win_set_errhandler(unrelated, MPI_ERRORS_RETURN);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == kWriter) ok = write_and_unlock(file);
+  if (rank == kMate) hold(file);
+  if (rank == kNext && !is("away")) take_over(file);
+  if (rank == kTarget && is("orphan")) await(kWriter), kill(getppid(), SIGKILL), raise(SIGKILL);
+  MPI_File_close(&file);
+  MPI_Win_free(&guarding), MPI_Win_free(&unrelated);
+  MPI_Finalize();
+  return !ok;
+}
