@@ -45,6 +45,7 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
       return with<wire::ReadRegions>(record, [&](const auto& read) {
         data_.ranks().with_server(turn, rank,
                                   [&](Server& server) { server.read_regions(rank, read.window); });
+        data_.ranks().follow_new_bytes(turn, rank, read.window);
         data_.router().tell(turn, rank, wire::Done{});
       });
     case Kind::kWithdraw:
@@ -117,6 +118,7 @@ int Machine::expose(Turn& turn, Rank rank, const wire::Expose& window) {
   bool added = false;
   data_.ranks().with_server(
       turn, rank, [&](Server& server) { added = server.expose(rank, window, std::move(memory)); });
+  data_.ranks().follow_new_bytes(turn, rank, window.window);
   return added ? 0 : EEXIST;
 }
 

@@ -39,7 +39,7 @@ struct Expose {
   SharedBlock block;
 };
 
-// The window's RegionLog is full.
+// The window's RegionLog is full, or is watched and has a new region.
 struct ReadRegions {
   static constexpr Kind kKind = Kind::kReadRegions;
   ContextId window = 0;

@@ -22,7 +22,7 @@ class ServerTest : public testing::Test, Server::Host {
   struct Alias final : Memory {
     explicit Alias(std::byte* bytes) : Memory(bytes) {}
     bool is_exposed_elsewhere() const override { return true; }
-    std::uint64_t alias_changes() override { return 1; }
+    bool may_have_aliases() override { return true; }
   };
 
   void expose(ContextId window) {

@@ -15,6 +15,7 @@ bool DynamicMemory::has_attached(std::span<const Run> runs) {
       if (!regions_.attach(address, size)) continue;
       expose({address, address + size});
       ever_attached_.cover({address, address + size});
+      unsurveyed_.cover({address, address + size});
     } else if (const Stretch region = regions_.region_from(address); regions_.detach(address)) {
       withdraw(region);
     }
@@ -35,9 +36,11 @@ Stretch DynamicMemory::ever_exposed() {
 
 // A region may have been attached before a survey had found its mapping.
 void DynamicMemory::expose_shared_regions() {
-  for (const auto& [mapped, place] : files().shared_among(Stretch::everything())) {
+  const Stretch fresh = std::exchange(unsurveyed_, {});
+  for (const auto& [mapped, place] : files().shared_among(fresh)) {
     for (Stretch region = regions_.region_from(mapped.begin); region.meets(mapped);
          region = regions_.region_from(region.end)) {
+      withdraw(region);
       expose(region);
     }
   }
@@ -60,10 +63,16 @@ void DynamicMemory::look_for_aliases() {
   if (written == surveyed_) return;
   const Time began = read_clock();
   survey();
+  has_attached({});
   expose_shared_regions();
   surveyed_ = written;
   publish_survey();
   next_survey_ = began + std::min(10 * (read_clock() - began), Time(100ms));
+}
+
+void DynamicMemory::watch_for_aliases() {
+  log().is_watched = true;
+  look_for_aliases();
 }
 
 // These surveys take at most a tenth of the time, however often regions change.
@@ -76,10 +85,10 @@ bool DynamicMemory::may_stall() {
   return files().meet(0, UINT64_MAX);
 }
 
-std::uint64_t DynamicMemory::alias_changes() {
+bool DynamicMemory::may_have_aliases() {
   survey_if_due();
   has_attached({});
-  return ProcessMemory::alias_changes();
+  return ProcessMemory::may_have_aliases();
 }
 
 template <class Transfer>

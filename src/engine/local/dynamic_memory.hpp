@@ -11,17 +11,15 @@ class DynamicMemory final : public ProcessMemory {
  public:
   DynamicMemory(Gates& gates, Exposures& exposures, RankPort& owner, const wire::Expose& window,
                 Mapping log)
-      : ProcessMemory(gates, exposures, owner, window, 0, 0), log_(std::move(log)) {
-    follow(&this->log().written);
-  }
-  ~DynamicMemory() override { follow(nullptr); }
+      : ProcessMemory(gates, exposures, owner, window, 0, 0), log_(std::move(log)) {}
 
   bool has_attached(std::span<const Run> runs) override;
   Stretch region_from(std::int64_t offset) override;
   Stretch ever_exposed() override;
   bool may_stall() override;
-  std::uint64_t alias_changes() override;
+  bool may_have_aliases() override;
   void look_for_aliases() override;
+  void watch_for_aliases() override;
 
  private:
   Result load_unmapped(std::span<const Run> runs, std::byte* packed) override;
@@ -39,6 +37,7 @@ class DynamicMemory final : public ProcessMemory {
   std::uint64_t surveyed_ = 0;  // how much of the log had been written then
   Time next_survey_{};
   Stretch ever_attached_;
+  Stretch unsurveyed_;  // has the regions that were attached since the last survey
 };
 
 }  // namespace tidelock::engine

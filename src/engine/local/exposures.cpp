@@ -27,25 +27,9 @@ void Exposures::Window::add(const Stretch& addresses, const FilePlace& place) {
     if (lead >= there.end - there.begin) continue;
     if (other->rank_ == rank_ && there.begin + lead == addresses.begin) continue;
     other->has_met_another_ = has_met_another_ = true;
-    ++all_.changes_;
   }
   all_.longest_ = std::max(all_.longest_, bytes);
   mine_[addresses.begin] = all_.parts_.insert({place, {this, addresses}});
-}
-
-void Exposures::Window::follow(const Count* count) {
-  const std::lock_guard lock(all_.mutex_);
-  if (all_.followed_.erase(followed_) != 0) all_.changes_ += *followed_;
-  if ((followed_ = count) != nullptr) all_.followed_.insert(count);
-  ++all_.changes_;
-}
-
-std::uint64_t Exposures::Window::changes() const {
-  if ((mine_.empty() && !has_met_another_) || all_.changes_ == 0) return 0;
-  const std::lock_guard lock(all_.mutex_);
-  std::uint64_t sum = all_.changes_;
-  for (const Count* count : all_.followed_) sum += *count;
-  return sum;
 }
 
 void Exposures::Window::remove(const Stretch& addresses) {

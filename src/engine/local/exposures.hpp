@@ -7,7 +7,6 @@
 
 #include <atomic>
 #include <map>
-#include <set>
 
 #include "base/ids.hpp"
 #include "base/mutex.hpp"
@@ -37,7 +36,6 @@ class Exposures {
   }
 
  private:
-  using Count = std::atomic<std::uint64_t>;
   struct Part {
     Window* window;
     Stretch addresses;
@@ -50,8 +48,6 @@ class Exposures {
   Mutex mutex_;
   Parts parts_;
   std::int64_t longest_ = 0;  // since there were none
-  std::set<const Count*> followed_;
-  Count changes_ = 0;  // besides theirs
 };
 
 // One thread at a time may change it.
@@ -68,16 +64,12 @@ class Exposures::Window {
 
   // This stays true, since what was written through the other window outlasts it.
   bool has_met_another() const { return has_met_another_; }
-  // Its rank counts there the changes that it makes unseen. Null must follow before the count goes.
-  void follow(const Count* count);
-  // Of the whole machine, or 0 if the window never had bytes that others can have.
-  std::uint64_t changes() const;
+  bool may_meet_another() const { return !mine_.empty() || has_met_another_; }
 
  private:
   Exposures& all_;
   const Rank rank_;
   std::map<std::int64_t, Parts::iterator> mine_;  // by address
-  const Count* followed_ = nullptr;
   std::atomic<bool> has_met_another_ = false;
 };
 

@@ -25,7 +25,7 @@ class ArenaMemory : public protocol::Memory {
   ~ArenaMemory() override { scores_.remove_window(mapping_); }
 
   bool is_exposed_elsewhere() const override { return exposed_.has_met_another(); }
-  std::uint64_t alias_changes() override { return exposed_.changes(); }
+  bool may_have_aliases() override { return exposed_.may_meet_another(); }
   bool is_hole(std::int64_t offset, std::int64_t length) const override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
   Moved write(std::span<const Run> runs, const std::byte* packed) override;
@@ -55,7 +55,7 @@ class ProcessMemory : public protocol::Memory {
                 std::uint64_t address, std::int64_t size);
 
   bool is_exposed_elsewhere() const override { return exposed_.has_met_another(); }
-  std::uint64_t alias_changes() override { return exposed_.changes(); }
+  bool may_have_aliases() override { return exposed_.may_meet_another(); }
   bool may_stall() override { return files_.meet(address_, end_); }
   bool is_at_hand(std::span<const Run> runs, bool writes) override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
@@ -68,7 +68,6 @@ class ProcessMemory : public protocol::Memory {
   // Looks again for mapped files.
   void survey() { files_.survey(thread_); }
   // Makes known what the last survey found to be shared among these addresses.
-  void follow(const std::atomic<std::uint64_t>* changes) { exposed_.follow(changes); }
   void expose(const Stretch& addresses);
   void withdraw(const Stretch& addresses) { exposed_.remove(addresses); }
   const FilePages& files() const { return files_; }

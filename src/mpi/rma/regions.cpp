@@ -33,12 +33,14 @@ Regions::Regions(ContextId window)
       offset_(Block::reserve(sizeof(RegionLog), Block::Owner::kAllWhoMapIt)),
       block_(offset_, sizeof(RegionLog), Block::Owner::kAllWhoMapIt) {}
 
+void Regions::await_engine() const {
+  port::tell_engine(wire::ReadRegions{window_});
+  port::await_done();
+}
+
 // Other threads may change the regions during the wait, so it comes before anything else.
 void Regions::await_room() {
-  while (log().written.load() - log().read.load() == RegionLog::kChanges) {
-    port::tell_engine(wire::ReadRegions{window_});
-    port::await_done();
-  }
+  while (log().written.load() - log().read.load() == RegionLog::kChanges) await_engine();
 }
 
 void Regions::append(RegionLog::Change change) {
@@ -56,6 +58,7 @@ void Regions::attach(const void* base, std::int64_t size) {
                 base);
   }
   append({address, size});
+  if (log().is_watched) await_engine();
 }
 
 // Of several regions at one address the empty ones go first, so that no bytes go too early.

@@ -27,6 +27,7 @@ class Regions {
 
  private:
   wire::RegionLog& log() const { return *reinterpret_cast<wire::RegionLog*>(block_.data()); }
+  void await_engine() const;
   void await_room();
   void append(wire::RegionLog::Change change);
 

@@ -18,6 +18,12 @@ void LocalRanks::call_round_of_aliases() {
   });
 }
 
+void LocalRanks::follow_new_bytes(Turn& turn, Rank rank, ContextId window) {
+  bool is_alias = false;
+  with_server(turn, rank, [&](Server& server) { is_alias = server.must_take_turns(rank, window); });
+  if (is_alias) each_server(turn, &Server::mark_aliases);
+}
+
 void LocalRanks::add_ranks(std::size_t total) {
   const std::lock_guard lock(service_mutex_);
   by_rank_.grow_to(total, [&](Rank rank, std::atomic<LocalRank*>& entry) {

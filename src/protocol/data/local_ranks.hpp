@@ -37,6 +37,8 @@ class LocalRanks {
   void leave(Turn& turn);
   void with_server(Turn& turn, Rank rank, const std::function<void(Server&)>& action);
   void each_server(Turn& turn, const std::function<void(Server&)>& action);
+  // Comes before the rank is told that the window has its new bytes.
+  void follow_new_bytes(Turn& turn, Rank rank, ContextId window);
 
   // Space for a record's body in its destination's inbox.
   std::byte* deliver(Turn& turn, const wire::Header& header) {

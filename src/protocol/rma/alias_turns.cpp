@@ -6,13 +6,16 @@
 // gets the dates of the others' uses, so its far writers are asked as holding.cpp says. It keeps
 // the turn until they have answered or are overdue. A use is dated by its arrival, so one answer
 // serves a whole line of windows.
+//
+// A call that makes an alias after that first write returns only once every server has marked it.
+// So no alias is made and used between a server's check and its write.
 #include "protocol/rma/server.hpp"
 
 namespace tidelock::protocol {
 
-void Server::look_for_aliases() {
+void Server::watch_for_aliases() {
   for (auto& [key, target] : targets_) {
-    if (!target.lost) target.memory->look_for_aliases();
+    if (!target.lost) target.memory->watch_for_aliases();
   }
 }
 
@@ -21,17 +24,31 @@ void Server::mark_aliases() {
     if (target.is_aliased || !target.memory->is_exposed_elsewhere()) continue;
     shut_gate(target);
     target.is_aliased = true;
+    if (target.lock.holding() > 0)
+      host_.aliases().note_use(nullptr, kOwnMachine, host_.lease_time());
   }
-  host_.aliases().note_use(nullptr, kOwnMachine, host_.lease_time());
+}
+
+// An alias may have come and gone before anybody watched.
+void Server::date_unwatched_uses() {
+  for (auto& [key, target] : targets_) {
+    if (!target.lost && target.memory->may_have_aliases())
+      target.released.note(kOwnMachine, host_.lease_time());
+  }
+}
+
+bool Server::must_take_turns(Rank rank, ContextId window) {
+  Target* target = find_target(rank, window);
+  if (target == nullptr || !host_.aliases().are_wanted()) return false;
+  target->memory->watch_for_aliases();
+  return target->memory->is_exposed_elsewhere();
 }
 
 bool Server::may_follow_aliases(Epoch& writer) {
   Target& target = *writer.target;
-  // Later changes do not count, or a rank that keeps attaching would hold the write up for ever.
-  std::uint64_t& changes = writer.alias_changes;
-  if (changes == 0 && writer.remote && writer.wanted_at != Time::max())
-    changes = target.memory->alias_changes();
-  return (changes == 0 || host_.aliases().has_found(changes)) && has_turn(target);
+  const bool needs_them =
+      writer.remote && writer.wanted_at != Time::max() && target.memory->may_have_aliases();
+  return (!needs_them || host_.aliases().are_found()) && has_turn(target);
 }
 
 bool Server::ask_for_turn(Target& target) {

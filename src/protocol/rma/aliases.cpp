@@ -15,26 +15,23 @@ void Aliases::call_round() {
 void Aliases::make_round(const std::function<void(void (Server::*)())>& each_server) {
   std::unique_lock lock(mutex_);
   is_round_due_ = false;
-  if (const std::uint64_t wanted = wanted_; found_ < wanted) {
+  if (are_wanted_ && !are_found_) {
     lock.unlock();
-    each_server(&Server::look_for_aliases);
+    each_server(&Server::watch_for_aliases);
     each_server(&Server::mark_aliases);
+    each_server(&Server::date_unwatched_uses);
+    are_found_ = true;
     lock.lock();
-    found_ = std::max(found_, wanted);
   }
   lock.unlock();
   each_server(&Server::retry);
 }
 
-bool Aliases::has_found(std::uint64_t changes) {
+bool Aliases::are_found() {
+  if (are_found_) return true;
   const std::lock_guard lock(mutex_);
-  if (wanted_ < changes) wanted_ = changes, call_round();
-  return found_ >= changes;
-}
-
-bool Aliases::are_wanted() {
-  const std::lock_guard lock(mutex_);
-  return wanted_ != 0;
+  if (!are_wanted_.exchange(true)) call_round();
+  return false;
 }
 
 bool Aliases::ask(const Target& window, Beginnings& uses) {

@@ -3,6 +3,7 @@
 // it.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 
@@ -21,10 +22,11 @@ class Aliases {
   // `each_server` calls that method of every server.
   void make_round(const std::function<void(void (Server::*)())>& each_server);
 
-  // Whether the aliases that so many changes have made take turns. If not, they soon will.
-  bool has_found(std::uint64_t changes);
+  // Whether all aliases take turns, as each later one then does from the start. If not, they soon
+  // will.
+  bool are_found();
   // Whether anybody has asked that.
-  bool are_wanted();
+  bool are_wanted() const { return are_wanted_; }
 
   // The window has the turn, or its place in the line, until pass_on(). With the turn, `uses` gets
   // the dates of the others' uses.
@@ -40,8 +42,8 @@ class Aliases {
   const std::function<void()> call_round_;
   Mutex mutex_;
   bool is_round_due_ = false;
-  std::uint64_t wanted_ = 0;  // changes
-  std::uint64_t found_ = 0;
+  std::atomic<bool> are_wanted_ = false;
+  std::atomic<bool> are_found_ = false;
   std::deque<const Target*> line_;  // the first has the turn
   Beginnings uses_;
   const Target* last_user_ = nullptr;  // it knows of all uses but its own

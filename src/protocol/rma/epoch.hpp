@@ -77,7 +77,6 @@ struct Epoch {
   Time acted_by = kLongAgo;         // its rank had issued all its accesses so far
   Time wanted_at = kLongAgo;        // its machine had not given it up by then
   Time conflict_by = kLongAgo;      // of the other holder's write for which its next one waits
-  std::uint64_t alias_changes = 0;  // as in Memory, when its oldest waiting write came
   Time held_since = Time::max();    // by a question about an overlapping window, its own or not
   bool asked = false;               // for a later `wanted_at`, while it waited
   bool waits_to_write = false;      // a write came before the grant

@@ -46,10 +46,12 @@ class Memory {
   // Whether some of its bytes are or were in a window that this server cannot compare with it:
   // another rank's, or one over a second mapping of them.
   virtual bool is_exposed_elsewhere() const { return false; }
-  // Grows whenever the machine may have got more such windows. It is 0 if none can have its bytes.
-  virtual std::uint64_t alias_changes() { return 0; }
+  // Whether such a window can have some of its bytes.
+  virtual bool may_have_aliases() { return false; }
   // They are all known once every window has had this call.
   virtual void look_for_aliases() {}
+  // The same, and its owner then adds no bytes to it without waiting for the engine.
+  virtual void watch_for_aliases() {}
 
   // Whether these bytes are known to be zeros that take no memory, as they would once read.
   virtual bool is_hole(std::int64_t /*offset*/, std::int64_t /*length*/) const { return false; }

@@ -32,7 +32,6 @@ bool Server::expose(Rank rank, const wire::Expose& window, std::unique_ptr<Memor
   target.unit = window.unit;
   target.bounds = Bounds(window.size);
   target.memory = std::move(memory);
-  target.is_aliased = target.memory->is_exposed_elsewhere() && host_.aliases().are_wanted();
   add_footprint(target, window);
   return true;
 }
@@ -119,7 +118,7 @@ void Server::handle(const wire::Record& request, Arrival arrival) {
     if (epoch->applied) epoch->arrived_whole = false;
     epoch->delivered_by = host_.lease_time();
   }
-  if (!epoch->as_held.is_linked()) epoch->held_since = Time::max(), epoch->alias_changes = 0;
+  if (!epoch->as_held.is_linked()) epoch->held_since = Time::max();
   if (epoch->remote) {
     if (request.header.kind == Kind::kOperation) epoch->acted_by = epoch->delivered_by;
   } else if (request.header.kind == Kind::kSync || epoch->target->is_aliased) {

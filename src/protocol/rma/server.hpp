@@ -73,8 +73,11 @@ class Server {
     if (!in_line_.empty()) pass_turns_on();
   }
   // For a round of Aliases.
-  void look_for_aliases();
+  void watch_for_aliases();
   void mark_aliases();
+  void date_unwatched_uses();
+  // Follows each change of a window's bytes. If so, every server needs mark_aliases().
+  bool must_take_turns(Rank rank, ContextId window);
 
   void origin_changed(Rank origin, wire::Condition condition);
   // The origin has failed, but its last records may be on their way. None of them is applied, and

@@ -6,11 +6,15 @@
 // With "detached" it then detaches them. freed: the same through a created window, which it then
 // frees. neighbour: it is kNear, and puts through a window of its own over kTarget's shared
 // segment, or stores as a second argument says. With "late" it makes that window after the news.
+// With "unmapped" it maps, attaches, stores to, detaches and unmaps the word after the news.
+// "unmapped_first" is the same, and the delayed put is the window's first write from afar.
+#define _GNU_SOURCE
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 enum { kTarget, kNear, kOrigin, kWitness, kFar };
@@ -56,6 +60,20 @@ static void write_alone(long* word) {
   if (has("freed")) MPI_Win_free(&own);
 }
 
+static void write_through_second_mapping(long* word) {
+  MPI_Win own;
+  const long page = sysconf(_SC_PAGESIZE), offset = (long)word % page;
+  MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_SELF, &own);
+  await_file("told");
+  char* second = mremap((char*)word - offset, 0, page, MREMAP_MAYMOVE);
+  MPI_Win_attach(own, second + offset, 8);
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, own);
+  *(long*)(second + offset) = fresh;
+  MPI_Win_unlock(0, own);
+  MPI_Win_detach(own, second + offset);
+  munmap(second, page);
+}
+
 int main(int argc, char** argv) {
   words = argv + 1;
   const int writer = has("far") ? kFar : has("near") || has("neighbour") ? kNear : kTarget;
@@ -94,7 +112,8 @@ int main(int argc, char** argv) {
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kWitness, 0, life);
     MPI_Win_flush(kWitness, life);
     if (!has("fence")) MPI_Win_lock(MPI_LOCK_SHARED, kTarget, 0, win);
-    MPI_Put(&zero, 1, MPI_LONG, kTarget, 1, 1, MPI_LONG, win);
+    has("unmapped_first") ? MPI_Win_flush(kTarget, win)
+                          : MPI_Put(&zero, 1, MPI_LONG, kTarget, 1, 1, MPI_LONG, win);
     round_trip(life);
     puts("ready");
     while (access("rest", F_OK) != 0) round_trip(life), usleep(5000);
@@ -115,7 +134,7 @@ int main(int argc, char** argv) {
     MPI_Put(&fresh, 1, MPI_LONG, kTarget, 0, 1, MPI_LONG, fenced);
     round_trip(life);
   } else if (rank == writer) {
-    write_alone(base);
+    (has("unmapped") || has("unmapped_first") ? write_through_second_mapping : write_alone)(base);
   }
   if (rank == kTarget) {
     const volatile long* word = base;
