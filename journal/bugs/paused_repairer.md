@@ -15,8 +15,11 @@
 | **Put the reports into the `Confirm`** | Chosen |
 
 **What no runtime can do.** A tester (a model) cut the repairer off just after its flush had arrived. The call succeeded, and the next holder still found the report, with the repair in doubt. Before, the same reports came with `MPIX_ERR_UNREACHABLE`.
-We kept the success. The caller cannot tell that run from one in which its `Confirm` arrived and only the answer was lost, and an error in that one is this bug again. `epochs/repair_unheard` is in `open/limits.txt`.
+We kept the success. The caller cannot tell that run from one in which its `Confirm` arrived and only the answer was lost, and an error in that one is this bug again. `epochs/repair_unheard-during` is in `open/limits.txt`.
+
+**That proved less than we claimed,** as a model found by reading the test. It covers a holder that looks during the cut, but the test looked after it. By then the `Confirm` had come, and the target had dropped it, since its epoch was over.
+A target now remembers an exclusive epoch that it reclaimed in doubt, for as long as that epoch's report stays, and a late `Confirm` of it retires the older reports. It does not if a `Revoke` had left, since that call may have failed. This adds nothing to a healthy epoch.
 
 **Cost.** Each `Confirm` is 8 bytes longer.
 
-**Tests.** `epochs/paused_repairer`, and `ServerTest.ARepairThatCountsDuringARevocationAlsoRetiresItsReport`. The simulator's ranks repair in the new way.
+**Tests.** `epochs/paused_repairer`, `epochs/repair_unheard`, `ServerTest.ARepairThatComesAfterItsReclaimCountsUnlessItsLockWasRevoked`, and `ServerTest.ARepairThatCountsDuringARevocationAlsoRetiresItsReport`. The simulator's ranks repair in the new way.

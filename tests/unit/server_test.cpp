@@ -172,6 +172,26 @@ TEST_F(ServerTest, ARepairThatCountsDuringARevocationAlsoRetiresItsReport) {
   EXPECT_EQ(snapshot.targets[0].reports[0].bytes, 0);
 }
 
+TEST_F(ServerTest, ARepairThatComesAfterItsReclaimCountsUnlessItsLockWasRevoked) {
+  for (const ContextId window : {1, 2}) {
+    const Rank dead = 10 + window;
+    expose(window);
+    lock(dead, window, Mode::kExclusive);
+    server.origin_changed(dead, wire::Condition::kFailed);
+    post(2, wire::Lock{.epoch = window, .window = window, .seen = 1, .far = 1});
+    sync(2, window, Purpose::kFlush);
+  }
+  lock(3, 2, Mode::kExclusive);
+  server.origin_changed(2, wire::Condition::kPaused);
+  server.origin_lost(2, Cause::kUnreachable);
+  for (const ContextId window : {1, 2}) post(2, wire::Confirm{window, 1, 1});
+  Snapshot snapshot;
+  server.describe(snapshot);
+  ASSERT_EQ(snapshot.targets.size(), 2);
+  for (const auto& target : snapshot.targets)
+    EXPECT_EQ(target.reports.front().origin, target.window == 1 ? 2 : 12);
+}
+
 TEST_F(ServerTest, AWriteWithNoLockIsStillDatedAfterALockHasComeAndGone) {
   expose(1);
   lock(2, 1, Mode::kActive);

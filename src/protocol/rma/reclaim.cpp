@@ -207,6 +207,9 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
   const Report& report = epoch.direct
                              ? ledger.file_direct(target.bounds.size(), epoch.origin, cause)
                              : ledger.file(epoch.writer, epoch.origin, cause, in_doubt, allowance_);
+  // After a Revoke, a flush may fail although its Confirm has left.
+  if (in_doubt && epoch.exclusive() && epoch.state == Epoch::State::kHeld)
+    target.unheard.push_back({epoch.origin, epoch.id, report.id});
   LockEvent event = event_for(epoch, LockEvent::Kind::kReclaimed, cause);
   event.bytes = report.summary.bytes;
   if (epoch.state == Epoch::State::kUnlocked) event.unlocked = epoch.id;
@@ -228,6 +231,22 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
 void Server::retire(Target& target, wire::ReportId through) {
   drop_digests(target, through);
   target.ledger.retire(through);
+  std::erase_if(target.unheard, [&](const auto& each) { return each.report <= through; });
+}
+
+// MPIX_Win_repaired has succeeded behind a cut, which has now healed.
+void Server::hear_late_repair(const wire::Record& request) {
+  const auto confirm = request.as<wire::Confirm>().value_or(wire::Confirm{});
+  if (confirm.repaired == 0) return;
+  const auto is_sender = [&](const Target::Unheard& each) {
+    return each.origin == request.header.source && each.epoch == confirm.epoch &&
+           confirm.repaired < each.report;
+  };
+  for (auto& [key, target] : targets_) {
+    if (target.lost || std::ranges::none_of(target.unheard, is_sender)) continue;
+    shut_gate(target);
+    retire(target, confirm.repaired);
+  }
 }
 
 void Server::hear_of_restore(Target& target) {

@@ -112,6 +112,7 @@ void Server::handle(const wire::Record& request, Arrival arrival) {
   if (epoch == nullptr) {
     // The origin has been told that the epoch is over, or has given it up.
     if (request.header.kind == Kind::kQuery) return answer(request);
+    if (request.header.kind == Kind::kConfirm) hear_late_repair(request);
     return note_refusal(request.header);
   }
   if (std::exchange(epoch->delivery, arrival.delivery) != arrival.delivery) {

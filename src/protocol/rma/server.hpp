@@ -168,6 +168,7 @@ class Server {
   void drop_waiter(Epoch& epoch, Cause cause, wire::Ending ending);
   void reclaim(Epoch& epoch, Cause cause, bool in_doubt);
   void retire(Target& target, wire::ReportId through);
+  void hear_late_repair(const wire::Record& request);
   void hear_of_restore(Target& target);
   void note_refusal(const wire::Header& request);
   void announce(const LockEvent& event);

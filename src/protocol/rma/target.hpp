@@ -88,6 +88,13 @@ struct Target {
   ListOf<Epoch, &Epoch::as_asked_again> asked_again;
   Time exclusive_until = kLongAgo;  // the last answer to an exclusive holder, on the lease clock
   Ledger ledger;
+  // The exclusive epochs that were reclaimed in doubt, for as long as their own reports stay.
+  struct Unheard {
+    Rank origin;
+    wire::EpochId epoch;
+    wire::ReportId report;
+  };
+  std::vector<Unheard> unheard;
   Digests digests;
   std::uint64_t comparison_after_stores = 0;  // the first since a holder could store directly
   std::list<Answer> answers;

@@ -5,6 +5,7 @@
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
+#include <string.h>
 #include <unistd.h>
 
 static void tell(const char* file) { fclose(fopen(file, "w")); }
@@ -31,6 +32,7 @@ static int undo(MPI_Win win) {
 }
 
 int main(int argc, char** argv) {
+  const int during = strcmp(argv[1], "during") == 0;
   int rank, error = -1;
   long *counter, five = 5;
   MPI_Win win;
@@ -59,13 +61,16 @@ int main(int argc, char** argv) {
     printf("repaired %d, unlock %d\n", error, MPI_Win_unlock(0, win));
     if (!error) tell("succeeded");
     tell("returned");
+    if (!during) MPI_Send(0, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);
   } else {
-    await("look");
+    await("returned");
+    if (!during) MPI_Recv(0, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     if (MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win)) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win);
     int again = undo(win), succeeded = !access("succeeded", F_OK);
+    tell("looked");
     MPIX_Win_repaired(win, 0);
     printf("RESULT name=repair_unheard ok=%d succeeded=%d found_again=%d counter=%ld\n",
-           !(succeeded && again), succeeded, again, *counter);
+           succeeded ? !again : !during, succeeded, again, *counter);
     MPI_Win_unlock(0, win);
   }
   MPI_Finalize();
