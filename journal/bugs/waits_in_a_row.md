@@ -20,8 +20,11 @@ The longest calls in the simulator, in seconds:
 | 30 of 70 machines, 2 seeds | 6.6 | 5.0 | 5.4 | 5.9 | 4.2 |
 
 **What is left.** A machine that falls silent after its answer still gets the lock, and then costs 3.6 s, since a holder must survive a pause of 2 s. That lock is free within 5 s of its own fault. A long series of losses can also take several rounds of 0.6 s.
-A tester (a model) showed that waiters which are paused still add up, to 8.1 s, since their machines answer. `MPI_Win_lock_all` behind three cut hosts took 6.2 s. Both are **open**.
+A tester (a model) showed that `MPI_Win_lock_all` behind three cut hosts took 6.2 s. That is **open**.
+
+**Paused waiters** added up too, to 8.1 s, as the same tester showed. Their machines answered, and told of a stop only after 3 s. An engine now tells a rank's targets as soon as it stops, and such a waiter counts as giving no answer. It loses nothing by that unless the queue has just sat through a fault.
+That costs a record to each machine that the rank has used, at each stop and each resumption, in jobs that have a window's handler.
 
 **Cost.** One comparison for each grant, and one round trip after a reclaim.
 
-**Tests.** `test_faults_in_a_row_hold_no_call_up_for_over_5_s`. `epochs/in_a_row-stop` is expected to fail.
+**Tests.** `test_faults_in_a_row_hold_no_call_up_for_over_5_s`. `epochs/in_a_row-stop` has the paused waiters.

@@ -165,14 +165,18 @@ bool Machine::rank_has_left(Rank rank) {
 
 void Machine::rank_stopped(Rank rank) {
   LocalRank& stopped = local(rank);
-  if (!stopped.stopped_since && !stopped.ended) stopped.stopped_since = running();
+  if (stopped.stopped_since || stopped.ended) return;
+  stopped.stopped_since = running();
+  stopped.is_stop_told = !is_patient();
+  if (stopped.is_stop_told) data_.origins().tell_targets(turn_, rank, Condition::kStopped);
 }
 
 void Machine::rank_continued(Rank rank) {
   LocalRank& continued = local(rank);
   continued.stopped_since.reset();
   // Targets first, so that whatever the rank sends after the news finds it running there.
-  if (std::exchange(continued.paused, false))
+  const bool was_paused = std::exchange(continued.paused, false);
+  if (std::exchange(continued.is_stop_told, false) || was_paused)
     data_.origins().tell_targets(turn_, rank, Condition::kRunning);
   announce_pause(continued, false);
 }

@@ -166,8 +166,9 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   struct LocalRank {
     Rank rank = 0;
     std::optional<Time> stopped_since;
-    bool paused = false;       // and its targets have been told so
-    std::uint32_t pauses = 0;  // begun and ended, as the job has been told
+    bool is_stop_told = false;  // to its targets
+    bool paused = false;        // and its targets have been told so
+    std::uint32_t pauses = 0;   // begun and ended, as the job has been told
     bool attached = false;
     bool noticed = false;
     bool finalized = false;

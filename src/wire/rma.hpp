@@ -239,7 +239,8 @@ struct Revoked {
   std::uint64_t cut = 0;
 };
 
-enum class Condition : std::uint64_t { kRunning, kPaused, kFailed };
+// A rank that is stopped counts as paused only after a while.
+enum class Condition : std::uint64_t { kRunning, kPaused, kFailed, kStopped };
 
 // Of the record's source. It follows everything that the rank had sent by then.
 struct OriginState {

@@ -116,6 +116,7 @@ struct Epoch {
 // What a server knows of a rank that uses its targets.
 struct Origin {
   ListOf<Epoch, &Epoch::of_origin> epochs;
+  bool stopped = false;  // and not yet paused
   bool paused = false;
   bool ended = false;
   bool failed = false;                // even if its last records are still to come

@@ -87,6 +87,7 @@ void Server::origin_changed(Rank rank, wire::Condition condition) {
   const auto [place, is_stranger] = origins_.try_emplace(rank);
   Origin& origin = place->second;
   paused_ -= origin.paused ? 1 : 0;
+  origin.stopped = condition == wire::Condition::kStopped;
   origin.paused = condition == wire::Condition::kPaused;
   paused_ += origin.paused ? 1 : 0;
   if (condition == wire::Condition::kFailed) {

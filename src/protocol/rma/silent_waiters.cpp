@@ -3,7 +3,8 @@
 // A waiter whose machine does not answer holds the queue up until that returns or is found
 // unreachable. Those who have sat through one such silence do not sit through another. Each of them
 // is granted only once its machine has answered since then. If the first does not, all are asked at
-// once, and those that answer in time go ahead of the others.
+// once, and those that answer in time go ahead of the others. A rank that is stopped counts as
+// giving no answer.
 #include "protocol/rma/server.hpp"
 #include "protocol/timing.hpp"
 
@@ -11,6 +12,7 @@ namespace tidelock::protocol {
 
 // If not, its machine is asked.
 bool Server::has_answered(const Epoch& waiter, Time since) {
+  if (waiter.from->stopped) return false;
   return !waiter.remote || host_.wanted_at(waiter.origin, since) >= since;
 }
 
