@@ -13,8 +13,6 @@ Nothing changes until another machine writes to shared memory, so programs on on
 
 **A wrong guess.** I took the engine to know of every alias once it exists. It reads a dynamic window's regions only when an operation comes, so a plain store under such a window's lock was still lost, in 2 runs of 2. The round now surveys the dynamic windows that have changed.
 
-**What remains, by reading.** An alias is missed if it is made, locked and written while the engine's thread stands between its check and one write. So is a region that is mapped, attached, stored to, detached and unmapped with no operation in between. I found no way to stage the first, and did not stage the second.
-
 **Cost.** These are thousands of rounds a second in `epochs/hot_overlap` with `neighbour`: the range of three runs of 1 s, on eight cores of a host whose load was 70. Local ranks lose their gates, and that is nearly all of the first difference.
 
 | Lock | All ranks, before | After | The slowest rank, before | After |
@@ -23,4 +21,26 @@ Nothing changes until another machine writes to shared memory, so programs on on
 | Shared | 2,173 to 3,398 | 19 to 41 | 2.1 to 3.8 | 2.1 to 4.2 |
 | Exclusive | 1,717 to 2,192 | 20 to 28 | 0.7 to 1.4 | 1.9 to 2.0 |
 
-A write from afar into shared memory also waits for a round whenever some rank of that machine has attached or detached a region since the last. With one attachment for each epoch, a tester (a model) measured such puts as 4 to 5 times slower.
+## The maker of an alias waits
+
+At first the writer looked for new aliases before each write. Reading showed two holes in that, and both were then staged.
+
+| Hole | Test | Lost before the fix |
+|---|---|---|
+| An alias is made, locked and written while an engine's thread stands between its check and the write | `epochs/alias_in_write`, which holds up that system call | 4 runs of 6 |
+| A region is mapped, attached, stored to, detached and unmapped before any survey | `epochs/told_in_other_epoch` with `unmapped` and `unmapped_first` | 2 of 2 |
+
+The first form of `alias_in_write` never lost the store: on two cores, one thread of the engine served both ranks. Its preloaded library now claims more cores.
+
+| Option | Verdict |
+|---|---|
+| Take every detached region for an alias of everything | Not built. It leaves the first hole, and costs each put a round trip while any rank attaches |
+| One mutex round each check and write | Not built. An attachment does not go through the engine, so it could not take that |
+| Every attachment waits for the engine | Not built. All programs with dynamic windows would pay for a reading of `/proc` each time |
+| **It waits once another machine has written to shared memory here** | Chosen. A call that makes an alias then takes each server's mutex in turn, so it follows any write that is under way |
+
+What came and went before that first write is unknown, so its round counts all shared memory as used just then. The counts of changes, which every far write summed, are gone. That first round is now needed even if the machine has no alias yet.
+
+**What remains, by reading.** Until that first round, a dynamic window is surveyed at most a tenth of the time. So a put into a region that was mapped and attached in the last 100 ms at most may not be known to reach shared memory, and then starts no round.
+
+**Cost.** After that first write, `MPI_Win_attach` took 118 µs, where it had taken 0.2 µs. Until then it still takes 0.2 µs. Each is the mean of 2,000 calls in one run, with four ranks on two cores.

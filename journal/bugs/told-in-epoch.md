@@ -40,6 +40,7 @@ At first a machine that fell silent just then held up those writers until it was
 **What no runtime can do.** The owner of a window can hold a shared lock and redo the work by a plain store. The old put can still land on that.
 The store makes no call. Whatever the target asks first, the origin can die while the answer is on its way, and the owner can hear of that and store before the put is applied.
 The target sees just what it sees in a run with no death, in which it must apply the put. A holder's read is no better off unless every write beside a reader waits, and a shared lock never promised to keep writers out.
+The owner's `MPI_Win_sync` could be dated like a write. That would make the test hold and mend nothing, since the put can land between the store and that call.
 MPICH 5.0.2 and Open MPI 5.0.11 lost such a store in 5 of 5 runs each, after `MPI_Win_sync`. They ran over UCX's TCP on one host, with their options for surviving a death, and the owner saw the death in `/proc`.
 The dead rank's lock leaves its usual report, which a holder sees only if it counts the reports after the reclaim.
 

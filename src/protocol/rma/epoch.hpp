@@ -73,13 +73,13 @@ struct Epoch {
   Source source = kOwnMachine;
   // These six are on the lease clock.
   Time arrived_by = kLongAgo;
-  Time delivered_by = kLongAgo;     // its last record
-  Time acted_by = kLongAgo;         // its rank had issued all its accesses so far
-  Time wanted_at = kLongAgo;        // its machine had not given it up by then
-  Time conflict_by = kLongAgo;      // of the other holder's write for which its next one waits
-  Time held_since = Time::max();    // by a question about an overlapping window, its own or not
-  bool asked = false;               // for a later `wanted_at`, while it waited
-  bool waits_to_write = false;      // a write came before the grant
+  Time delivered_by = kLongAgo;   // its last record
+  Time acted_by = kLongAgo;       // its rank had issued all its accesses so far
+  Time wanted_at = kLongAgo;      // its machine had not given it up by then
+  Time conflict_by = kLongAgo;    // of the other holder's write for which its next one waits
+  Time held_since = Time::max();  // by a question about an overlapping window, its own or not
+  bool asked = false;             // for a later `wanted_at`, while it waited
+  bool waits_to_write = false;    // a write came before the grant
   Share share;
 
   Buffer parked;          // records that came before the grant, or are held back
