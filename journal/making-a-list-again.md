@@ -16,7 +16,28 @@ The holders already report to a new registrar unasked, but a restore can overtak
 ## What cannot be mended so
 
 - **Only second copies survive,** or **an unwritten save goes with all its copies and lists.** These need [recorders](recorders.md).
-- **A save is under way.** Its holders cannot tell whether it was committed. Finishing it from their drafts was not tried.
+- **A drop is under way.** Its holders cannot tell whether it was committed, so it takes effect in memory.
+
+## A save that is under way
+
+Its holders cannot tell whether it was committed, and at first the checkpoint was lost.
+
+| Option | Why not, or why |
+|---|---|
+| Settle the holders before the ranks hear, so that the old save holds until then | Every save would take another round trip, and wait for a holder that has just fallen silent |
+| A round before the commit, which says that all drafts are whole | Another round trip, and half as many orders again |
+| **A holder stays sure until its draft is whole. The census finishes a save from whole drafts** | Chosen. The usual save sends no more records |
+
+A sure holder shows that the save was not committed. Otherwise each segment with a surviving holder has a whole draft, and an interrupted save may leave the new checkpoint.
+But the drafts may be left over from a save that others have followed. Whatever follows first waits for the listed holders to settle, so an unsettled one rules that out. It takes one for each outcome:
+
+- **Given up:** an old holder that has had an order of this save. A holder that has settled on the new save, or whose rank was told that it is done, shows that it was not given up.
+- **Committed:** the holder of a first copy, which is always listed. That of a second will do if the recorders show that nobody was passed over.
+
+Five things had to change with it. A failed save settles before it answers, since it promises to have changed nothing. Old holders are freed only after the new have settled, which seed 1,170 of the test found.
+A store drops a partial draft when it reports, or an expelled registrar could still commit it. A census puts in doubt whoever it leaves out. And passing over a new partner is recorded too.
+
+One loss remains. A save has just returned, no survivor has heard so, and the list is lost with the machines of all its ranks and all old copies. The second holders have then received the same as if it had been given up and followed by another.
 
 ## A wrong guess
 

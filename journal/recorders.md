@@ -20,6 +20,9 @@ A majority alone would not do for the status, since a job can outlive most of it
 ## What no design can give
 
 Let the only survivor hold a second copy. It receives the same records whether the others crashed at once, or first lost touch with it, saved again and then crashed. A save may not wait for it, so both can happen, and it must not give its copy (`lost_listers second`).
+Two ways round that were built, and each made the case pass. Trusting the copy restored a save that had been replaced (`TrustsNoHolderThatASaveMayHavePassedOver`). Making every save wait for the holder as well broke the promise that it does not (`SavesWithoutASilentPartner`).
+A lease on being sure was not built. It would cost each holder a steady exchange with its registrars, and would still lose the copy after a cut.
+
 For the same reason, survivors that were all out of reach from an unwritten save until its loss cannot know of it.
 
 ## Cost

@@ -10,4 +10,4 @@
 
 **Cost.** None beyond theirs.
 
-**Test.** `test_scattered_losses_during_the_last_writes_fail_no_job`.
+**Test.** `test_scattered_losses_during_the_last_writes_fail_no_job`. With the question about the recorders taken out of `may_have_known_alone`, it failed 3 times of 3 with that status.

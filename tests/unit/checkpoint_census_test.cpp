@@ -40,6 +40,184 @@ TEST(CheckpointCensus, FindsACheckpointWhoseCopiesSurvive) {
   EXPECT_GT(found, 100);
 }
 
+// Whether the ranks from `first` on would keep a copy of each segment.
+bool spares_a_copy(const Story& story, const std::set<MachineId>& lost, Rank first) {
+  return std::ranges::none_of(story.group(first), [&](MachineId id) {
+    return lost.contains(id) && lost.contains((id + kMachines / 2) % kMachines);
+  });
+}
+
+// Goes on to any moment of a call, or to a few steps after it.
+void run_into(Story& story, const ModelCall& call) {
+  for (auto left = story.below(150); left > 0 && call.outcome == Outcome::kNone; --left)
+    story.step();
+  story.run(static_cast<int>(story.below(8)));
+}
+
+TEST(CheckpointCensus, KeepsTheOldSaveOrTheNewAtEveryMomentOfASave) {
+  std::map<std::pair<Outcome, std::int64_t>, int> endings;
+  for (int seed = 0; seed < 1500; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 1, std::vector<std::size_t>(1 + seed % 5, 900));
+    story.saves_in_background = seed % 2 == 0;
+    const Rank first = seed % 3 == 0 ? story.below(kMachines) : 0;
+    const std::set<MachineId> lost = listers_of(story);
+    if (!spares_a_copy(story, lost, 0) || !spares_a_copy(story, lost, first)) continue;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    const ModelCall& save = story.save(2, first);
+    run_into(story, save);
+    const Outcome before = save.outcome;
+    story.kill(first);
+    for (const MachineId machine : lost) seed % 7 < 4 ? story.crash(machine) : story.expel(machine);
+    const std::int64_t step = story.settled_step();
+    ASSERT_TRUE(step == 2 || (step == 1 && before != Outcome::kDone)) << step;
+    ++endings[{before, step}];
+  }
+  ASSERT_EQ(endings.size(), 3);
+  for (const auto& [ending, count] : endings) EXPECT_GT(count, 50);
+}
+
+TEST(CheckpointCensus, KeepsAFirstSaveFromTheMomentThatItReturns) {
+  int tried = 0;
+  for (int seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 1, {900});
+    const std::set<MachineId> lost = listers_of(story);
+    if (lost.contains(0)) continue;
+    for (const ModelCall& save = story.save(1); save.outcome != Outcome::kDone;)
+      ASSERT_TRUE(story.step());
+    for (const MachineId machine : lost) story.crash(machine);
+    ASSERT_EQ(story.settled_step(), 1);
+    ++tried;
+  }
+  EXPECT_GT(tried, 100);
+}
+
+// Its first copy is whole, and there is no room for the second.
+TEST(CheckpointCensus, NeverFinishesASaveThatWasRefused) {
+  int tried = 0;
+  for (int seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 1, {900});
+    story.saves_in_background = true;
+    const std::set<MachineId> lost = listers_of(story);
+    if (lost.contains(0) || lost.contains(6)) continue;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    story.limit_memory(6, story.memory(6));
+    for (const ModelCall& save = story.save(2); save.outcome != Outcome::kNoMemory;)
+      ASSERT_TRUE(story.step());
+    story.crash(6);
+    for (const MachineId machine : lost) story.crash(machine);
+    ASSERT_EQ(story.settled_step(), 1);
+    ++tried;
+  }
+  EXPECT_GT(tried, 100);
+}
+
+// Saves by changing ranks are revoked or pass silent holders over. Twice, the list is lost with any
+// number of other machines.
+TEST(CheckpointCensus, NeverContradictsWhatACallHasReturned) {
+  int kept = 0;
+  for (int seed = 0; seed < 1500; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 1, std::vector<std::size_t>(1 + seed % 2, 900));
+    story.saves_in_background = seed % 3 == 0;
+    Layout layout(story.directory());
+    std::set<std::int64_t> possible;
+    const auto learn = [&](const ModelCall& call) {
+      if (call.task == Task::kSave) possible.insert(call.step);
+      if (call.outcome == Outcome::kMissing) possible.clear();
+      if (call.outcome != Outcome::kDone) return;
+      EXPECT_TRUE(possible.contains(call.step));
+      possible = {call.step};
+    };
+    const auto any_living = [&] { return story.group(story.below(kMachines))[0]; };
+    for (std::int64_t step = 1; step < 6 && layout.failed_machines().size() < 6;) {
+      const MachineId silent = story.below(2) == 0 ? story.group(6)[0] : any_living();
+      for (int left = 3; left-- > 0; ++step) {
+        ModelCall& save = story.save(step, story.below(2));
+        story.run(static_cast<int>(story.below(40)));
+        story.silence(silent, story.below(2) == 0);
+        save.revoked = story.below(4) == 0;
+        left == 0 ? story.run(static_cast<int>(story.below(120))) : story.run();
+        if (left > 0 && save.outcome == Outcome::kNone) {
+          story.silence(silent, false);
+          story.run();
+        }
+        learn(save);
+      }
+      std::set<MachineId> lost = layout.failed_machines();
+      for (const StoreId store : layout.holders(story.name).stores) lost.insert(store.machine);
+      for (auto more = story.below(8); more > 0 && lost.size() < 9; --more)
+        lost.insert(any_living());
+      if (lost.size() > 10) break;
+      for (const MachineId machine : lost) {
+        if (story.is_alive(machine)) story.crash(machine);
+        layout.set_state(machine, MachineState::kCrashed);
+      }
+      story.silence(silent, false);
+      story.run();
+      const ModelCall& restore = story.restore(0);
+      story.run();
+      kept += story.restored(restore) != Story::kMissing ? 1 : 0;
+      learn(restore);
+    }
+    ASSERT_FALSE(HasFailure());
+  }
+  EXPECT_GT(kept, 750);
+}
+
+// The survivor is cut off before or during the second save, until the others have crashed. If it is
+// left alone, it has received the same as without the third, so it can never give its copy or
+// draft.
+TEST(CheckpointCensus, TrustsNoHolderThatASaveMayHavePassedOver) {
+  int tried = 0;
+  for (int seed = 0; seed < 600; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 1, {900});
+    const std::set<MachineId> listers = listers_of(story);
+    if (listers.contains(6)) continue;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    story.save(2);
+    story.run(seed / 20);
+    story.silence(6, true);
+    story.run();
+    if (story.finish(story.save(3)) != Outcome::kDone) continue;
+    for (MachineId id = 0; id < kMachines; ++id) {
+      if (id != 6 && (seed % 2 == 0 || listers.contains(id) || story.memory(id) > 0))
+        story.crash(id);
+    }
+    story.silence(6, false);
+    ASSERT_EQ(story.settled_step(), Story::kMissing);
+    ++tried;
+  }
+  EXPECT_GT(tried, 100);
+}
+
+// Two silent machines keep a draft of each segment of the second save.
+TEST(CheckpointCensus, NeverFinishesASaveThatWasGivenUpBeforeALaterOne) {
+  int tried = 0;
+  for (int seed = 0; seed < 1500; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 1, {900, 900});
+    std::set<MachineId> lost = listers_of(story);
+    if (lost.contains(2) || lost.contains(9)) continue;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    ModelCall& save = story.save(2, 2);
+    story.run(20 + seed % 20);
+    for (const MachineId holder : {2, 9}) story.silence(holder, true);
+    save.revoked = true;
+    story.run();
+    if (story.finish(story.save(3)) != Outcome::kDone) continue;
+    lost.insert({0, 1, 6, 7});
+    for (const MachineId machine : lost) story.crash(machine);
+    for (const MachineId holder : {2, 9}) story.silence(holder, false);
+    ASSERT_EQ(story.settled_step(), Story::kMissing);
+    ++tried;
+  }
+  EXPECT_GT(tried, 300);
+}
+
 // Other ranks replace it, while one of its holders may be silent. Their copies are lost too.
 TEST(CheckpointCensus, NeverBringsBackACheckpointThatWasReplaced) {
   int replaced = 0;

@@ -1,12 +1,16 @@
 // How a registrar makes a list again, if every store that had it has failed. It asks all stores
 // what they hold. A copy may be of a checkpoint that has been replaced, so an edition counts only
-// on one of two proofs:
+// on one of three proofs:
 //
 // - It has a witness: a segment whose holders are all there, and sure of it. No save or drop is
 //   committed while the last save has a witness.
-// - Each segment has a holder that is sure of it, and no recorder has a Notice against it, or can
-//   have had one. No living holder's copy leaves the list until it is in doubt, or that is
-//   recorded.
+// - One holder is sure of it, each segment has one that is not in doubt, and no recorder has a
+// Notice
+//   against it, or can have had one. No living holder's copy leaves the list until it is in doubt,
+//   or has the whole draft of the next save, or that is recorded.
+// - It is unfinished: see is_unfinished().
+//
+// Each rests only on what is found, so a later census, which finds less, proves nothing more.
 #include "protocol/checkpoint/registrar.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -22,18 +26,44 @@ bool is_witness(const Found& found, StoreId store, const Holding& own) {
          other->second.listing.other_copy == own.settled;
 }
 
-Listing last_proved(const Found& found, const Layout& layout, Serial doubted) {
-  Listing last;
+Listing last_settled(const Found& found, const Layout& layout, Serial doubted) {
   std::map<Serial, std::set<std::uint32_t>> unopposed;  // segments, by edition
+  const auto is_unopposed = [&](const Holding& each) {
+    return each.settled != 0 && each.is_doubted == 0 && each.listing.edition > doubted &&
+           layout.has_every_record_since(each.listing.as_of);
+  };
+  for (const auto& [holder, holding] : found) {
+    if (is_unopposed(holding)) unopposed[holding.listing.edition].insert(holding.segment);
+  }
+  Listing last;
   for (const auto& [holder, holding] : found) {
     const Listing& its = holding.listing;
     if (holding.is_sure == 0 || holding.settled == 0 || its.edition <= last.edition) continue;
-    if (its.edition > doubted && layout.has_every_record_since(its.as_of))
-      unopposed[its.edition].insert(holding.segment);
-    if (unopposed[its.edition].size() == its.segments || is_witness(found, holder.first, holding))
+    if ((is_unopposed(holding) && unopposed[its.edition].size() == its.segments) ||
+        is_witness(found, holder.first, holding)) {
       last = its;
+    }
   }
   return last;
+}
+
+// Whether no call has been served since that save, and nobody has been told that it changed
+// nothing. Either waits until the listed holders have settled. So it takes one that has not, and
+// that is listed if the save was given up, and one that is listed if it was committed.
+bool is_unfinished(const Found& found, const Layout& layout, Serial doubted, Serial edition) {
+  const bool has_passed_over = doubted != 0 && doubted + 1 >= edition;  // see Notice
+  bool if_given_up = false;
+  bool if_committed = false;
+  for (const auto& [holder, holding] : found) {
+    if_given_up |= holding.settled != 0 && holding.listing.edition == edition;  // it was not
+    const Listing& next = holding.next;
+    if (next.edition != edition) continue;
+    if_given_up |= holding.settled != 0 || holding.is_saved != 0;
+    if (if_committed || holding.drafted == 0 || holding.is_doubted != 0) continue;
+    if_committed =
+        holding.is_first != 0 || (!has_passed_over && layout.has_every_record_since(next.as_of));
+  }
+  return if_given_up && if_committed;
 }
 
 // Blank unless that edition has a copy of every segment.
@@ -44,32 +74,38 @@ CopyList list_of(const Found& found, const Listing& last) {
                 .save = last.save,
                 .edition = last.edition};
   for (const auto& [holder, holding] : found) {
-    if (holding.settled == 0 || holding.listing.edition != last.edition ||
+    const bool is_draft = holding.next.edition == last.edition;
+    const Copy copy{is_draft ? holding.drafted : holding.settled, holder.first};
+    if (copy.serial == 0 || (!is_draft && holding.listing.edition != last.edition) ||
         holding.segment >= last.segments)
       continue;
     auto& [size, copies] = list.segments[holding.segment];
-    size = holding.size;
-    if (copies[0].serial == 0) copies[0] = {holding.settled, holder.first};
-    if (copies[0].store.machine != holder.first.machine)
-      copies[1] = {holding.settled, holder.first};
+    size = is_draft ? holding.draft_size : holding.size;
+    if (copies[0].serial == 0) copies[0] = copy;
+    if (copies[0].store.machine != copy.store.machine) copies[1] = copy;
   }
   const auto is_held = [](const Segment& segment) { return segment.copies[0].serial != 0; };
   return std::ranges::all_of(list.segments, is_held) ? list : CopyList{};
 }
 
+CopyList proved_list(const Found& found, const Layout& layout, Serial doubted) {
+  CopyList list = list_of(found, last_settled(found, layout, doubted));
+  Listing latest;
+  for (const auto& [holder, holding] : found) {
+    if (holding.next.edition > latest.edition) latest = holding.next;
+  }
+  if (list.blank() && is_unfinished(found, layout, doubted, latest.edition))
+    return list_of(found, latest);
+  return list;
+}
+
 }  // namespace
 
-// For a save. A holder that has been told to begin it is in doubt already. One answer is enough.
-void Registrar::cast_doubt() {
-  for (std::uint32_t i = 0; i < list_.segments.size(); ++i) {
-    const auto is_no_witness = [&](const Copy& copy) {
-      return copy.serial != 0 && (post_.failed(copy.store) || awaited_.contains({copy.store, i}));
-    };
-    if (std::ranges::any_of(list_.segments[i].copies, is_no_witness)) continue;
-    for (const Copy& copy : list_.segments[i].copies) {
-      if (copy.serial != 0) order(copy.store, {.verb = Order::Verb::kDoubt, .segment = i});
-    }
-  }
+bool Registrar::may_be_witness(std::uint32_t segment) const {
+  return segment < list_.segments.size() &&
+         std::ranges::all_of(list_.segments[segment].copies, [&](const Copy& copy) {
+           return copy.serial == 0 || sure_.contains({copy.store, segment});
+         });
 }
 
 // Before `next_` is committed. Returns whether that must wait.
@@ -79,13 +115,16 @@ bool Registrar::doubt_the_rest() {
                                         next_.segments[each.second].copy_at(each.first) != nullptr);
   });
   if (sure_.empty()) return false;
+  const bool is_save = phase_ == Phase::kSaving;
   for (const auto& [store, segment] : sure_) {
-    if (post_.layout.is_prompt(store))
-      order(store, {.verb = Order::Verb::kDoubt, .segment = segment, .is_optional = 1});
+    // One answer of a witness is enough.
+    const bool is_needed = is_save && listed(store, segment) != 0 && may_be_witness(segment);
+    if (is_needed || post_.layout.is_prompt(store))
+      order(store, {.verb = Order::Verb::kDoubt, .segment = segment, .is_optional = !is_needed});
   }
   if (awaited_.empty()) {
     sure_.clear();
-    record(list_.edition);
+    record(is_save ? next_.edition - 1 : list_.edition);
   }
   return true;
 }
@@ -106,7 +145,7 @@ void Registrar::receive(StoreId from, const Holding& holding) {
 void Registrar::note_trace(StoreId from, const Holding& holding) {
   const Holder holder{from, holding.segment};
   if (!list_.segments.empty() || !drops_.empty() || phase_ == Phase::kDropping ||
-      dropped_.contains(holder)) {
+      phase_ == Phase::kRelisting || dropped_.contains(holder)) {
     return;
   }
   if (!has_list() && !has_had_census_ && (phase_ == Phase::kCensus || is_beyond_reach(holding))) {
@@ -124,22 +163,34 @@ bool Registrar::needs_census() const {
 
 void Registrar::start_census() {
   start_round(Phase::kCensus);
-  for (auto& [holder, holding] : found_) holding.listing = {};  // unless it is reported again
+  for (auto& [holder, holding] : found_)
+    holding.listing = holding.next = {};  // unless it is reported again
   for (const StoreId store : post_.layout.all_stores())
     order(store, {.verb = Order::Verb::kReport});
 }
 
-void Registrar::finish_census() {
+// A holder that is left out must not vouch for anything at a later census.
+void Registrar::weigh_census() {
   has_had_census_ = true;
+  start_round(Phase::kRelisting);
+  next_ = proved_list(found_, post_.layout, doubted_);
+  if (next_.blank()) return;
+  for (const auto& [holder, holding] : found_) {
+    const auto [store, i] = holder;
+    if (i != Holding::kNoSegment &&
+        (i >= next_.segments.size() || next_.segments[i].copy_at(store) == nullptr))
+      order(store, {.verb = Order::Verb::kDoubt, .segment = i});
+  }
+}
+
+void Registrar::finish_census() {
   phase_ = Phase::kIdle;
-  const Found found = std::exchange(found_, {});
-  CopyList list = list_of(found, last_proved(found, post_.layout, doubted_));
-  if (list.blank()) {
-    for (const auto& [holder, holding] : found) note_lost(holding);
+  if (next_.blank()) {
+    for (const auto& [holder, holding] : std::exchange(found_, {})) note_lost(holding);
     return;
   }
-  list.saved_at = post_.now;
-  commit(std::move(list));
+  next_.saved_at = post_.now;
+  commit(std::exchange(next_, {}));
   review_at_ = post_.now;
 }
 

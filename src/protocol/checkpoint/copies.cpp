@@ -27,6 +27,13 @@ Copies::Slot* Copies::find(const Name& name, std::uint32_t segment) {
   return found == slots_.end() ? nullptr : &found->second;
 }
 
+void Copies::for_each_slot(const Name& name, const std::function<void(const Key&, Slot&)>& action) {
+  for (auto each = slots_.lower_bound({name, 0}); each != slots_.end() && each->first.first == name;
+       ++each) {
+    action(each->first, each->second);
+  }
+}
+
 void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes tail) {
   const Duty duty{name, from, order};
   if (order.serial == 0 || order.verb > Verb::kLoad || !is_size(order.size) ||
@@ -35,7 +42,11 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   }
   if (order.verb == Verb::kReport) return report_all(duty);
   if (order.verb == Verb::kDoubt) {
-    if (Slot* slot = find(name, order.segment)) slot->is_sure = false;
+    if (Slot* slot = find(name, order.segment)) {
+      slot->was_sure = false;
+      slot->is_doubted = true;
+      slot->next = order.next;
+    }
     return answer(duty, Outcome::kDone);
   }
   if (order.verb == Verb::kFetch) return start_inflow(duty);
@@ -48,7 +59,10 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   slot.term = post_.term(name);
   slot.reach = order.reach;
   slot.listing = order.listing;
-  slot.is_sure = order.verb == Verb::kSettle;
+  slot.next = order.next;
+  slot.was_sure = order.verb == Verb::kSettle || (order.next.edition != 0 && slot.is_sure());
+  slot.is_doubted = slot.is_saved = false;
+  slot.is_first = order.verb == Verb::kBegin;
   await_on_disk(slot, order.unwritten);
   const std::int64_t had = std::max(slot.settled_size(), slot.draft ? slot.draft->size() : 0);
   const bool was_filling = slot.draft && !slot.complete;
@@ -77,17 +91,37 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   answer(duty, goes_on ? Outcome::kDone : Outcome::kAbandoned);
 }
 
-void Copies::report(StoreId registrar, const Key& key, const Slot& slot) {
-  post_.send(registrar, key.first,
-             Holding{key.second, slot.is_sure, slot.settled, slot.settled_size(), slot.reach,
-                     slot.unwritten, slot.listing});
+void Copies::receive(StoreId /*from*/, const Name& name, const Result& result) {
+  if (result.result.outcome != Outcome::kDone) return;
+  for_each_slot(name,
+                [&](const Key&, Slot& slot) { slot.is_saved |= slot.call == result.result.call; });
 }
 
+void Copies::report(StoreId registrar, const Key& key, const Slot& slot) {
+  post_.send(registrar, key.first,
+             Holding{.segment = key.second,
+                     .is_sure = slot.is_sure(),
+                     .is_doubted = slot.is_doubted,
+                     .is_first = slot.is_first,
+                     .is_saved = slot.is_saved,
+                     .settled = slot.settled,
+                     .size = slot.settled_size(),
+                     .drafted = slot.has_whole_draft() ? slot.drafted : 0,
+                     .draft_size = slot.draft ? slot.draft->size() : 0,
+                     .reach = slot.reach,
+                     .unwritten = slot.unwritten,
+                     .listing = slot.listing,
+                     .next = slot.next});
+}
+
+// What it reports must stay true, though a registrar that has been expelled may go on with its
+// save.
 void Copies::report_all(const Duty& duty) {
-  for (auto each = slots_.lower_bound({duty.name, 0});
-       each != slots_.end() && each->first.first == duty.name; ++each) {
-    report(duty.registrar, each->first, each->second);
-  }
+  for_each_slot(duty.name, [&](const Key& key, Slot& slot) {
+    if (!slot.has_whole_draft()) keep_only(slot, slot.settled);
+    slot.call = 0;
+    report(duty.registrar, key, slot);
+  });
   answer(duty, Outcome::kDone);
 }
 

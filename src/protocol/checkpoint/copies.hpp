@@ -22,6 +22,7 @@ class Copies {
   void receive(StoreId from, const Name& name, const Piece& piece, Bytes packed);
   void receive(StoreId from, const Name& name, const Last& last);
   void receive(StoreId from, const Name& name, const Written& written);
+  void receive(StoreId from, const Name& name, const Result& result);
   void capture(const wire::CheckpointCall& call, std::int64_t size);
   void machines_changed();
   bool holds_any() const;
@@ -44,10 +45,16 @@ class Copies {
     CallId call = 0;  // whose window fills the draft, if it is this store's own
     std::uint64_t reach = 0;
     Listing listing;
-    bool is_sure = false;      // see Holding
+    Listing next;
+    bool was_sure = false;  // before its draft. See Holding for these four
+    bool is_doubted = false;
+    bool is_first = false;
+    bool is_saved = false;
     SaveId unwritten;          // counted in Disk::awaited
     std::int64_t to_free = 0;  // bytes of spare blocks that its saves will not use again
 
+    bool has_whole_draft() const { return draft && complete; }
+    bool is_sure() const { return was_sure && !has_whole_draft(); }
     std::int64_t settled_size() const { return merging ? merging->size() : image.size; }
   };
 
@@ -79,6 +86,7 @@ class Copies {
 
   // copies.cpp
   Slot* find(const Name& name, std::uint32_t segment);
+  void for_each_slot(const Name& name, const std::function<void(const Key&, Slot&)>& action);
   void report(StoreId registrar, const Key& key, const Slot& slot);
   void report_all(const Duty& duty);
   void erase_if_empty(const Key& key);

@@ -38,6 +38,9 @@ struct CopyList {
   Serial edition = 0;  // the round that saved or loaded these bytes
 
   bool blank() const { return segments.empty() && !lost; }
+  Listing listing(Turnover now, const Copy& other = {}) const {
+    return {edition, save, step, segments.size(), other.serial, other.store, now};
+  }
   // Of the segment that has fewest.
   int surviving(const Post& post) const {
     int fewest = lost ? 0 : 2;

@@ -148,6 +148,7 @@ struct Order {
   std::uint64_t reach = 0;         // the position in the list's Reach
   SaveId unwritten;                // the save that the store is to await on disk, if any
   Listing listing;                 // of `keep`
+  Listing next;                    // of the save that this is part of, if any. It names no `other`
 };
 
 struct Answer {
@@ -164,12 +165,19 @@ struct Holding {
   static constexpr Topic kTopic = Topic::kHolding;
   static constexpr std::uint32_t kNoSegment = UINT32_MAX;
   std::uint32_t segment = 0;
-  std::uint32_t is_sure = 0;  // its last Order was to settle
+  // It has settled, and has since neither been put in doubt nor completed a draft.
+  std::uint8_t is_sure = 0;
+  std::uint8_t is_doubted = 0;  // by its last Order
+  std::uint8_t is_first = 0;    // the draft is of its own rank's window,
+  std::uint8_t is_saved = 0;    // and that rank has been told that the save is done
   Serial settled = 0;
   std::int64_t size = 0;
-  std::uint64_t reach = 0;  // these three are from the last Order
+  Serial drafted = 0;  // if that is complete
+  std::int64_t draft_size = 0;
+  std::uint64_t reach = 0;  // these four are from the last Order
   SaveId unwritten;
   Listing listing;
+  Listing next;
 };
 
 // From the registrar: that save need no longer be awaited.
@@ -183,9 +191,11 @@ struct Written {
 // From a registrar to the job's recorders: see Layout.
 struct Notice {
   static constexpr Topic kTopic = Topic::kNotice;
-  Serial serial = 0;   // none if it needs no answer
-  Serial doubted = 0;  // a holder may be sure of this edition, or an earlier one, and be wrong
-  SaveId unwritten;    // these two are as in an Order
+  Serial serial = 0;  // none if it needs no answer
+  // A holder may be sure of this edition, or an earlier one, and be wrong. Or it may have an
+  // unlisted draft of the very next.
+  Serial doubted = 0;
+  SaveId unwritten;  // these two are as in an Order
   std::uint64_t reach = 0;
   std::uint64_t gave_up = 0;  // see Disk
 };

@@ -133,15 +133,19 @@ void Registrar::receive(StoreId from, const Answer& answer) {
   if (answer.serial != round_) return;
   const auto given = awaited_.extract({from, answer.segment});
   if (!given) return;
-  sure_.erase(given.key());
   if (answer.outcome != Outcome::kDone) return note_failure(from, given.mapped(), answer);
+  sure_.erase(given.key());
   if (answer.segment >= list_.segments.size()) return;
   const Order& order = given.mapped();
   const bool ends_witness =
       phase_ == Phase::kSaving && order.verb == Order::Verb::kDoubt && order.is_optional == 0;
   for (const Copy& copy : list_.segments[answer.segment].copies) {
     const Holder holder{copy.store, answer.segment};
-    if (ends_witness ? copy.serial != 0 : can_restore_without(holder)) awaited_.erase(holder);
+    const auto other = awaited_.find(holder);
+    if (other == awaited_.end() || copy.serial == 0) continue;
+    if (ends_witness) other->second.is_optional = 1;
+    if (ends_witness ? !post_.layout.is_prompt(copy.store) : can_restore_without(holder))
+      awaited_.erase(other);
   }
 }
 

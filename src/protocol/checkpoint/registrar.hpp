@@ -78,6 +78,7 @@ class Registrar : TermState {
   void settle(Phase phase);
   void start_save(const Call& call);
   void continue_save();
+  void refuse_save(Outcome outcome);
   std::optional<StoreId> holder_of_base(std::uint32_t segment);
   void order_copy(std::uint32_t segment, Copy source, StoreId partner, std::optional<StoreId> last);
   bool has_better_source(StoreId member, const Order& fetch) const;
@@ -93,12 +94,13 @@ class Registrar : TermState {
   void note_failure(StoreId store, const Order& order, const Answer& answer);
 
   // census.cpp
-  void cast_doubt();
+  bool may_be_witness(std::uint32_t segment) const;
   bool doubt_the_rest();
   void note_trace(StoreId from, const Holding& holding);
   bool is_beyond_reach(const Holding& holding) const;
   bool needs_census() const;
   void start_census();
+  void weigh_census();
   void finish_census();
   void note_lost(const Holding& holding);
 

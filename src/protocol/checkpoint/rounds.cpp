@@ -20,6 +20,9 @@ void Registrar::advance() {
         if (!start_something()) return;
         break;
       case Phase::kCensus:
+        weigh_census();
+        break;
+      case Phase::kRelisting:
         finish_census();
         break;
       case Phase::kSaving:
@@ -161,10 +164,9 @@ void Registrar::order(StoreId store, Order order, Bytes tail) {
   order.keep = listed(store, order.segment);
   if (order.keep != 0) {
     const Copy& other = list_.segments[order.segment].other_than(store);
-    order.listing = {list_.edition,          list_.save,   list_.step,
-                     list_.segments.size(),  other.serial, other.store,
-                     post_.layout.turnover()};
+    order.listing = list_.listing(post_.layout.turnover(), other);
   }
+  if (phase_ == Phase::kSaving) order.next = next_.listing(post_.layout.turnover());
   order.reach = reach_.position;
   order.unwritten = awaited_by(store, order);
   if (order.verb == Verb::kBegin || order.verb == Verb::kCopy || order.verb == Verb::kLoad ||
@@ -191,11 +193,17 @@ std::set<Registrar::Holder> Registrar::holders() const {
   return all;
 }
 
+// Between calls, the listed holders go first. Until then, a census may need the word of former
+// ones.
 void Registrar::settle(Phase phase) {
   start_round(phase);
-  for (const auto& [store, segment] : std::exchange(unsettled_, {})) {
-    order(store, {.verb = Verb::kSettle, .segment = segment});
-  }
+  const auto is_listed = [&](const Holder& each) { return listed(each.first, each.second) != 0; };
+  const bool others_wait = phase == Phase::kIdle && std::ranges::any_of(unsettled_, is_listed);
+  std::erase_if(unsettled_, [&](const Holder& each) {
+    if (others_wait && !is_listed(each)) return false;
+    order(each.first, {.verb = Verb::kSettle, .segment = each.second});
+    return true;
+  });
   pass_over_silent_holders();
 }
 
@@ -248,6 +256,7 @@ void Registrar::pass_over_silent_holders() {
       return false;
     }
     next_.segments[segment].copies[1] = {};
+    if (phase_ == Phase::kSaving) sure_.insert(each.first);
     return true;
   });
 }
@@ -259,13 +268,21 @@ void Registrar::start_save(const Call& call) {
   done_.assign(call.size, false);
   full_.clear();
   sure_ = holders();
-  for (const auto& [i, member] : call.members) {
+  for (const auto& [i, member] : call.members)
     next_.segments.push_back({member.size, {Copy{round_, member.store}}});
+  for (const auto& [i, member] : call.members) {
     const bool has_base = listed(member.store, i) != 0 && list_.segments[i].size == member.size;
     order(member.store,
           {.verb = Verb::kBegin, .segment = i, .size = member.size, .changes_only = has_base});
   }
-  cast_doubt();
+}
+
+// A census finishes a save whose drafts it finds, so they go before any member hears of the
+// failure.
+void Registrar::refuse_save(Outcome outcome) {
+  refusal_ = outcome;
+  awaited_.clear();
+  settle(Phase::kRefusing);
 }
 
 // If the last checkpoint has a copy at the member, the holder of its other copy needs only the
@@ -456,6 +473,9 @@ void Registrar::note_failure(StoreId store, const Order& order, const Answer& an
   } else if (phase_ == Phase::kFetching && source_lacks_it) {
     strike(order.source, list_);
     done_[order.segment] = false;
+  } else if (phase_ == Phase::kSaving && !source_lacks_it &&
+             answer.outcome != Outcome::kAbandoned) {
+    refuse_save(answer.outcome);
   } else {
     conclude(serving_, source_lacks_it ? Outcome::kAbandoned : answer.outcome);
   }

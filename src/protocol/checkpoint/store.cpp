@@ -57,6 +57,7 @@ void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes bod
   on<Last>(envelope, body, to_copies);
   on<Piece>(envelope, body,
             [&](const Piece& piece, Bytes packed) { copies_.receive(from, name, piece, packed); });
+  on<Result>(envelope, body, to_copies);
   on<Result>(envelope, body, [&](const Result& result, Bytes) { calls_.receive(result); });
 
   const auto to_cataloguer = [&](const auto& note, Bytes) {

@@ -30,6 +30,7 @@ class TermState {
   enum class Phase : std::uint8_t {
     kIdle,
     kCensus,
+    kRelisting,  // doubting the holders that it has found, and will not list
     kSaving,
     kCommitting,
     kRepairing,
@@ -37,7 +38,7 @@ class TermState {
     kFetching,
     kDoubting,  // the holders, before a drop
     kDropping,
-    kRefusing,  // a drop that the folder has failed
+    kRefusing,  // a drop that the folder has failed, or a save that a holder has
     kAsking,    // the cataloguer, for a drop or for the restore that is being served
     kLoading
   };
