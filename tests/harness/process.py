@@ -1,6 +1,7 @@
 """A started command: its output so far, and an end for everything that it left behind."""
 
 import contextlib
+import fcntl
 import os
 import re
 import shlex
@@ -49,6 +50,16 @@ def _living_processes():
                 yield int(pid), int(parent), int(session)
 
 
+def _is_unused(number):
+    """Whether no process, group or session has it. Only this call asks about all three."""
+    with open(os.devnull) as file:
+        try:
+            fcntl.fcntl(file, fcntl.F_SETOWN, number)
+        except ProcessLookupError:
+            return True
+    return False
+
+
 def eventually(probe, timeout=60, story=str):
     """Returns the first result of `probe` that is true. `story` explains a failure."""
     deadline = time.monotonic() + timeout
@@ -80,6 +91,7 @@ class Process:
         self.command = shlex.join(words)
         self.is_checked = False
         self.events = None  # a job's event log
+        self._has_left_nothing = False
         self._stdout = tempfile.TemporaryFile("a+b")
         self._stderr = tempfile.TemporaryFile("a+b")
         self._started = time.monotonic()
@@ -106,11 +118,19 @@ class Process:
     def output(self):
         return self._read(self._stdout) + self._read(self._stderr)
 
+    def _poll(self):
+        """By the test's end, another test's session may have this number."""
+        status = self._popen.poll()
+        self._has_left_nothing |= status is not None and _is_unused(self.pid)
+        return status
+
     def running(self):
-        return self._popen.poll() is None
+        return self._poll() is None
 
     def pids(self):
         """This process and all that it started, as far as they still live, oldest first."""
+        if self._has_left_nothing:
+            return []
         table = list(_living_processes())
         if self._popen.returncode is not None and Path(f"/proc/{self.pid}").exists():
             return []  # the number has gone to a stranger, so nothing is left of its session
@@ -125,7 +145,7 @@ class Process:
     def _result(self):
         seconds = time.monotonic() - self._started
         stdout, stderr = self._read(self._stdout), self._read(self._stderr)
-        return Result(self.command, self._popen.poll(), stdout, stderr, seconds)
+        return Result(self.command, self._poll(), stdout, stderr, seconds)
 
     def wait_for(self, pattern, timeout=60):
         """Returns the first match of a regular expression in the output, once there is one."""
@@ -157,3 +177,4 @@ class Process:
             send_signal(pids, signal.SIGKILL)
             time.sleep(0.01)
         self._popen.wait()
+        self._has_left_nothing = True

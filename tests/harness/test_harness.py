@@ -72,6 +72,15 @@ def test_kill_ends_orphans(mpi):
     assert not process.pids()
 
 
+def test_kill_spares_a_later_session_with_the_same_number(mpi):
+    earlier, later = mpi.spawn("true"), mpi.spawn("sh", "-c", "sleep 60 &")
+    for process in earlier, later:
+        process.wait()
+    earlier.pid = later.pid  # as if the numbers had wrapped around
+    earlier.kill()
+    assert len(later.pids()) == 1
+
+
 def test_a_one_way_cut_loses_one_direction_until_healed(mpi, network):
     net = network(2)
     listeners = [

@@ -11,6 +11,6 @@ model=$(< runs/0/1/pid) && read -r agent < <(ps -o ppid= -p "$(< runs/0/1/engine
 kill -9 "$agent"
 wait
 sleep 1
-alive=$(ps -o stat= -p "$model" | grep -cv Z)
+[[ /proc/$model/cwd -ef runs/0/1 ]] && alive=1 || alive=0
 [[ $alive == 0 ]] || kill -9 "$model"
 expect 0 "$alive" "(models that still run)"

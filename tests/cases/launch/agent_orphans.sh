@@ -22,5 +22,5 @@ for _ in $(seq 100); do [ "$(grep -c ready log)" = 2 ] && break; sleep 0.1; done
 ranks=$(named $job '^model$')
 kill -KILL $(named $job tidelock-agent); wait $job; sleep 8
 left=0
-for pid in $ranks; do [[ $(ps -o stat= -p $pid) == [RSD]* ]] && left=$((left + 1)) && kill -KILL $pid; done
+for pid in $ranks; do [[ /proc/$pid/cwd -ef . ]] && left=$((left + 1)) && kill -KILL $pid; done
 result agent_orphans $((left == 0)) ranks_left=$left
