@@ -13,7 +13,7 @@ END
 case $2 in
   control) at 1 sbatch -Q --no-kill -N 3 job.sh ;;
   component) at 1 salloc --no-kill -N 2 -w 'node[2-3]' : --no-kill -N 1 -w node4 sh job.sh ;;
-  *) at 1 sbatch -Q --wait --no-kill -N 3 --array=0-1%1 job.sh ;;
+  *) at 1 sbatch -Q --no-kill -N 3 --array=0-1%1 job.sh ;;
 esac
 await_file over || exit 2
 result array_after_loss $(($(grep -cx up out) == 2)) "$(xargs < out)"
