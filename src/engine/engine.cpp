@@ -163,6 +163,7 @@ class Loop final : public Engine, Machine::Host {
   }
   protocol::health::CoreReading read_cores() override;
   void rank_failed(const protocol::RankEnd& end) override { supervisor_.rank_failed(end); }
+  bool has_mpi_program() override { return arena_.page().has_mpi_program; }
   void rank_aborted(Rank rank, const Verdict& why) override { supervisor_.rank_aborted(rank, why); }
   void lock_event(const protocol::LockEvent& event) override { supervisor_.lock_event(event); }
   void checkpoint_event(const protocol::CheckpointEvent& event) override {

@@ -221,6 +221,11 @@ void Machine::rank_ended(Rank rank, int wait_status) {
 }
 
 void Machine::tick_ranks() {
+  LocalWorld& first = worlds_.at(kFirstWorld);
+  if (!first.progress.has_mpi_program && !is_ensemble() && host_.has_mpi_program()) {
+    first.progress.has_mpi_program = true;
+    announce_progress(first);
+  }
   each_local([this](LocalRank& rank) {
     if (rank.left_at && running() - *rank.left_at >= timing::kTellLeftAfter) {
       rank.left_at.reset();

@@ -47,6 +47,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
     virtual void rank_failed(const RankEnd& end) = 0;
     virtual void lock_event(const LockEvent& event) = 0;
     virtual void checkpoint_event(const CheckpointEvent& /*event*/) {}
+    virtual bool has_mpi_program() { return false; }  // as in LocalProgress
     virtual void rank_aborted(Rank /*rank*/, const Verdict& /*verdict*/) {}
     virtual void job_failed(const Verdict& /*flaw*/) {}
     virtual void dismiss_ranks() = 0;

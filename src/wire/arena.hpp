@@ -65,6 +65,7 @@ struct MachinePage {
   Heaps heaps;
   cpu_set_t fenceable;  // the cores on which the engine can end a rank's guarded store
   std::atomic<bool> allows_outside_news;  // some window that a rank here has used
+  std::atomic<bool> has_mpi_program;      // some rank here has loaded the library
   std::array<char, 256> name;
 
   std::atomic<std::uint64_t> shared_heap_used;

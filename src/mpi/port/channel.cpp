@@ -89,6 +89,19 @@ wire::Attach identify() {
   return {};
 }
 
+// A program that has yet to call MPI_Init may be about to set an error handler. So its job must not
+// end at a death as promptly as that of a program without MPI.
+[[gnu::constructor]] void show_mpi_program() try {
+  if (std::getenv(wire::kRankVariable) == nullptr) return;
+  const int arena = number_in(wire::kArenaVariable);
+  if (variable(identity_variable(arena).c_str()) != file_identity(arena)) return;
+  const Mapping mapping(arena, 0, sizeof(wire::MachinePage), Mapping::Use::kNeeded);
+  auto& page = *mapping.as<wire::MachinePage>();
+  if (page.version == wire::kArenaVersion) page.has_mpi_program = true;
+} catch (const std::exception&) {
+  return;  // MPI_Init will say what is wrong
+}
+
 bool has_noticed = false;
 bool holds_back_noticed = false;
 

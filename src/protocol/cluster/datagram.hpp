@@ -193,6 +193,7 @@ struct WorldProgress {
   std::optional<OutlivedLosses> outlived;  // by the survivors that have noticed a failure
   // Those that would have ended, but for their output. Only as long as it must be.
   MachineSet ends_held;
+  bool has_mpi_program = false;
 
   friend bool operator==(const WorldProgress&, const WorldProgress&) = default;
 };

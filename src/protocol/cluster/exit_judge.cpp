@@ -67,6 +67,7 @@ bool ExitJudge::merge(const WorldProgress& other) {
   if (other == progress_) return false;
   const WorldProgress before = progress_;
   progress_.initialized |= other.initialized;
+  progress_.has_mpi_program |= other.has_mpi_program;
   progress_.tolerant |= other.tolerant;
   progress_.window_handler |= other.window_handler;
   progress_.communicates |= other.communicates;
@@ -100,6 +101,7 @@ void ExitJudge::adopt(const WorldProgress& later) {
 void ExitJudge::set_local(const LocalProgress& progress) {
   local_ = progress;
   progress_.initialized |= progress.initialized;
+  progress_.has_mpi_program |= progress.has_mpi_program;
   progress_.tolerant |= progress.tolerant;
   progress_.window_handler |= progress.window_handler;
   progress_.communicates |= progress.communicates || progress.any_survivor;

@@ -58,7 +58,8 @@ struct LocalProgress {
   bool leftovers = false;          // the ranks have ended, and left processes running
   bool writes_last_saves = false;  // to the checkpoint folder, since the job is about to end
   AttemptProgress attempt;
-  bool holds_output = false;  // see Machine::hold_end(); this one comes and goes
+  bool holds_output = false;     // see Machine::hold_end(); this one comes and goes
+  bool has_mpi_program = false;  // some rank has loaded the library, and so may call MPI_Init
 };
 
 struct Verdict {

@@ -50,7 +50,8 @@ std::optional<Verdict> WorldWatch::overdue_loss(const Gossip& gossip, Time now) 
   if (!loss_clock_ || progress.tolerant) return std::nullopt;
   if (!roster.has_majority() && roster.cut_off().none()) return std::nullopt;
   // A program that has yet to communicate may be reading its input, and set its handler afterwards.
-  const bool is_starting = progress.initialized && !progress.communicates;
+  const bool is_starting =
+      (progress.initialized || progress.has_mpi_program) && !progress.communicates;
   const Time due = *loss_clock_ + (is_starting ? roster.expel_after() : timing::kHandlerGrace);
   bool is_due = gossip.detector().shared_clock(now) >= due;
   for_each_machine((roster.live() - bystanders_).reset(self_), [&](MachineId machine) {

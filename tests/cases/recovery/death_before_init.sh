@@ -11,7 +11,9 @@ cat > model.c <<'END'
 #include <string.h>
 #include <unistd.h>
 int main(int argc, char **argv) {
+  fclose(fopen(getenv("TIDELOCK_RANK"), "w"));
   if (atoi(getenv("TIDELOCK_RANK")) == 2) {
+    while (!strstr(argv[1], "initial") && access("0", F_OK) != 0) usleep(10000);
     fclose(fopen("struck", "w"));
     kill(strstr(argv[1], "machine") ? 0 : getpid(), SIGKILL);
   }
