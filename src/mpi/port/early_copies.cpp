@@ -213,6 +213,8 @@ bool end() {
   return true;
 }
 
+void overlook(std::size_t bytes) { own_end += bytes; }
+
 void end_burst() { sender.end_burst(); }
 
 void forget_failed_peers() {

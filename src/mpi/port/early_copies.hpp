@@ -14,6 +14,8 @@ std::byte* begin(Rank destination, std::size_t bytes);
 bool end();
 // The rank has waited or had a message, or its worker would have run now.
 void end_burst();
+// Copies may overtake the record of that size which has just been published.
+void overlook(std::size_t bytes);
 void forget_failed_peers();
 
 // The socket wakes nobody, so the rank must not sleep before this time. It is zero if no copy is

@@ -3,13 +3,25 @@
 #include <algorithm>
 
 #include "mpi/port/channel.hpp"
+#include "mpi/port/early_copies.hpp"
 
 namespace tidelock::mpi::port {
+namespace {
 
 using wire::ResultPiece;
 
+template <wire::Plain Body>
+void leave(const Body& body, Bytes tail = {}) {
+  const auto header = wire::header_for<Body>(my_rank(), my_rank(), tail.size());
+  std::ranges::copy(tail, wire::put(begin_record(header), body));
+  channel.outbox.publish();
+  early_copies::overlook(wire::record_bytes(header.body_bytes));
+}
+
+}  // namespace
+
 void note_series(wire::SeriesName name, bool is_open) {
-  post(my_rank(), wire::NoteSeries{name, is_open ? 1U : 0U});
+  leave(wire::NoteSeries{name, is_open ? 1U : 0U});
 }
 
 void leave_result(wire::SeriesName name, std::uint64_t round, Bytes result) {
@@ -18,9 +30,7 @@ void leave_result(wire::SeriesName name, std::uint64_t round, Bytes result) {
     const Bytes piece = result.first(std::min(result.size(), kMaxMessageBytes));
     result = result.subspan(piece.size());
     const auto place = result.empty() ? ResultPiece::kLast : ResultPiece::kMoreFollow;
-    const auto header = wire::header_for<ResultPiece>(my_rank(), my_rank(), piece.size());
-    std::ranges::copy(piece, wire::put(begin_record(header), ResultPiece{name, round, place}));
-    end_record();
+    leave(ResultPiece{name, round, place}, piece);
   }
 }
 

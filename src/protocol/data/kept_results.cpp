@@ -12,6 +12,7 @@ KeptResults::KeptResults(const Context& context, Handlers& handlers, LocalRanks&
 }
 
 bool KeptResults::take(Turn& turn, const wire::Record& record) {
+  turn.follows_copies = true;  // likewise no reason for the worker to stay awake
   const Rank member = record.header.source;
   ResultKeeper& keeper = ranks_.at(member).results;
   if (record.header.kind == wire::Kind::kNoteSeries) {
