@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -36,6 +37,7 @@ class Exchange {
 
   // For the routine.
   const Comm& comm() const { return comm_; }
+  std::uint64_t sequence() const { return sequence_; }
   const MachineGroups& machine_groups() const { return comm_.collectives->machine_groups; }
   int rank() const { return machine_groups().my_rank(); }
   SharedBuffer* shared_buffer() const { return shared_buffer_; }  // may be null
@@ -82,6 +84,11 @@ class Exchange {
     awaits_shared_buffer_ = true;
     return round();
   }
+  // A round that also waits for something at this rank. That is looked at only as input comes.
+  Round until(const std::function<bool()>& holds) {
+    awaited_here_ = &holds;
+    return round();
+  }
 
  private:
   struct Incoming {
@@ -104,6 +111,7 @@ class Exchange {
   Watch watch_;
   SharedBuffer* shared_buffer_ = nullptr;
   bool awaits_shared_buffer_ = false;
+  const std::function<bool()>* awaited_here_ = nullptr;
   std::optional<Error> error_;
   bool doomed_ = false;  // `error_` is more than a wrong size
   bool awaits_sends_ = true;

@@ -1,5 +1,7 @@
 #include "mpi/file/write_turns.hpp"
 
+#include <algorithm>
+#include <set>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -10,6 +12,9 @@ namespace tidelock::mpi::file {
 namespace {
 
 using collective::Routine;
+
+// Those that have locked their bytes in this turn. Never destroyed, as requests may outlive it.
+auto& lockers = *new std::set<const WriteTurns*>;
 
 // The ranks wait by meeting again and again. The naps are short, since input may be waiting.
 void nap(int meetings_in_vain) {
@@ -29,6 +34,16 @@ struct WriteTurns::Meeting {
   bool is_due;  // a write, or a target's answer
   bool has_lock = false;
 };
+
+WriteTurns::~WriteTurns() { lockers.erase(this); }
+
+// The order is the same at every rank, so the earliest call waits nowhere.
+bool WriteTurns::is_behind_none() const {
+  return std::ranges::none_of(lockers, [this](const WriteTurns* other) {
+    return &other->access_.storage == &access_.storage &&
+           other->exchange_.sequence() < exchange_.sequence();
+  });
+}
 
 void WriteTurns::advance() {
   if (must_let_go(*exchange_.comm().group, met_since_)) guard_->release();
@@ -68,7 +83,9 @@ Routine WriteTurns::run(ByteSpan bytes, std::function<void()> write) {
     first_error_.attempt(write);
     is_due = false;
   };
+  const std::function<bool()> may_try = [&] { return !is_due || is_behind_none(); };
   for (int in_vain = 0;; nap(in_vain++)) {
+    co_await exchange_.until(may_try);
     bool has_lock = false;
     first_error_.attempt([&] { has_lock = is_due && guard_->try_and_park(); });
     // With nothing to confirm, no lock is kept while the program is outside the library.
@@ -76,7 +93,11 @@ Routine WriteTurns::run(ByteSpan bytes, std::function<void()> write) {
       first_error_.attempt(refuse_if_known_replaced);
       use_lock();
     }
-    if (!has_lock) guard_->release();
+    if (has_lock) {
+      lockers.insert(this);
+    } else {
+      guard_->release();
+    }
     Meeting meeting{first_error_, is_due, has_lock};
     co_await meet(meeting);
     if (!first_error_.good() || !meeting.is_due) break;
@@ -85,7 +106,9 @@ Routine WriteTurns::run(ByteSpan bytes, std::function<void()> write) {
     co_await confirm();
     if (has_lock) use_lock();
     guard_->release();
+    lockers.erase(this);
   }
+  lockers.erase(this);
   guard_.reset();
 }
 

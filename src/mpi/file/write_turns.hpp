@@ -3,6 +3,9 @@
 // In each turn, every rank that can lock its bytes at once does so. Then all ranks confirm their
 // windows' locks, and those write. Nobody waits for a file lock, so ranks whose bytes overlap
 // cannot deadlock, and a nonblocking call can take turns too.
+//
+// A rank has one lock on the file at a time. So a later call waits while an earlier one has that,
+// or each would take it from the other for ever.
 #pragma once
 
 #include "mpi/collective/exchange.hpp"
@@ -24,6 +27,9 @@ class WriteTurns final : message::Task {
         confirms_(is_confirmed(own)),
         anyone_confirms_(is_confirmed(highest)),
         may_wait_(may_wait) {}
+  ~WriteTurns();
+  WriteTurns(const WriteTurns&) = delete;
+  WriteTurns& operator=(const WriteTurns&) = delete;
 
   // Collective. `write` changes no more than `bytes`, which may be none. An error at any rank ends
   // the turns, and goes to every rank's `first_error`.
@@ -35,6 +41,7 @@ class WriteTurns final : message::Task {
   collective::Routine meet(Meeting& meeting);
   collective::Routine confirm();
   void advance() override;
+  bool is_behind_none() const;
 
   collective::Exchange& exchange_;
   const Access& access_;
