@@ -18,6 +18,7 @@ Found by a tester (a model).
 
 **Still open,** by reading. `MPIX_Comm_replace` and `MPIX_Comm_spare` have [a protocol of their own](../spares.md), in which spares also ask members for an outcome. A death in its last round still leaves that wait.
 
-**Cost.** In a communicator of three or more, each agreement adds a record to the rank's outbox. The engine holds a copy of each communicator's latest result for each rank. In one run on a busy host, `MPIX_Comm_agree` among three ranks took 5.30 µs in place of 1.78 on one machine, and 25.40 in place of 16.08 on three.
+**Cost.** In a communicator of three or more, each agreement adds a record to the rank's outbox. The engine holds a copy of each communicator's latest result for each rank. `MPIX_Comm_agree` among three ranks took 2.2 µs in place of 1.8 on one machine, and 18.5 in place of 16.1 on three. Those are medians of three alternating runs on a busy host.
+The first form took 5.3 and 29 µs, because the record kept the worker polling and ended the series of early copies.
 
 **Tests.** `tests/spawning/test_agreement.py`; `Consensus.NobodyWaitsForAMemberThatHasReturned`, in which members read nothing after their last round.
