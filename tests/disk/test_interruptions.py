@@ -138,6 +138,20 @@ def test_a_sync_fails_once_the_folder_or_its_packs_are_deleted(folder, pattern):
     assert str(folder.path) in job.finish().stderr
 
 
+@pytest.mark.parametrize("successor", ["copy", "link", None])
+def test_a_job_whose_folder_is_moved_away_fails_its_syncs_and_its_end(folder, tmp_path, successor):
+    job = folder.session()
+    assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
+    old = folder.path.rename(tmp_path / "old")
+    if successor == "copy":
+        shutil.copytree(old, folder.path)
+    elif successor == "link":
+        folder.path.symlink_to(shutil.copytree(old, tmp_path / "new"))
+    assert job.ask("save:2:a", "sync:a", "restore:a") == ["ok", "io", "2"]
+    result = job.finish()
+    assert result.returncode == 1 and str(folder.path) in result.stderr
+
+
 def test_sigterm_ends_the_wait_for_a_silent_job_as_it_ends_a_job(folder):
     folder.run("save:1:a")
     (folder.path / "job-1-0123456789abcdef").touch()

@@ -23,6 +23,12 @@ auto insist(const std::string& path, Call call) {
   }
 }
 
+struct stat status_of(const Fd& file, const std::string& path) {
+  struct stat about {};
+  insist(path, [&] { return fstat(file.get(), &about); });
+  return about;
+}
+
 class FileOutput final : public Files::Output {
  public:
   FileOutput(Fd file, std::string path) : file_(std::move(file)), path_(std::move(path)) {}
@@ -56,11 +62,7 @@ class FileInput final : public Files::Input {
  public:
   FileInput(Fd file, std::string path) : file_(std::move(file)), path_(std::move(path)) {}
 
-  std::uint64_t size() override {
-    struct stat about {};
-    insist(path_, [&] { return fstat(file_.get(), &about); });
-    return about.st_size;
-  }
+  std::uint64_t size() override { return status_of(file_, path_).st_size; }
 
   void read(std::uint64_t offset, MutableBytes bytes) override {
     while (!bytes.empty()) {
@@ -134,6 +136,16 @@ void Folder::remove(const std::string& name) {
 // EINVAL is no failure to write: that file system has no such call, and keeps names by itself.
 void Folder::sync_names() {
   insist(path_, [&] { return fsync(folder_.get()) == 0 || errno == EINVAL ? 0 : -1; });
+}
+
+// A device's number may change if it is mounted again. Another device could give a copy one of
+// these two numbers, but hardly both.
+void Folder::require_in_place(const std::string& name) {
+  const auto numbers_in = [&](const Folder& each) {
+    return std::pair(status_of(each.folder_, path_).st_ino,
+                     status_of(each.open_descriptor(name, O_RDONLY), path_of(name)).st_ino);
+  };
+  if (numbers_in(*this) != numbers_in(Folder(path_))) throw FileError(path_, FileError::kReplaced);
 }
 
 std::uint64_t Folder::random_number() {

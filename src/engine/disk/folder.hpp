@@ -18,6 +18,7 @@ class Folder final : public protocol::disk::Files {
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   void sync_names() override;
+  void require_in_place(const std::string& name) override;
   std::uint64_t random_number() override;
   std::string path_of(const std::string& name) const override;
   std::int64_t seconds_since_1970() const override;

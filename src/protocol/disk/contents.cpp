@@ -38,7 +38,7 @@ Contents read_contents(Files& files) {
 }
 
 void require_owner(Files& files, const std::string& owner_file) {
-  if (!owner_file.empty()) files.open(owner_file);
+  if (!owner_file.empty()) files.require_in_place(owner_file);
 }
 
 // It is opened, since a list of names may come from a cache.

@@ -19,8 +19,9 @@ struct Contents {
 // Throws FileError if the folder cannot be listed, or is from a later release.
 Contents read_contents(Files& files);
 
-// Throws FileError if the job's own file is gone. A folder that was emptied or put back from a
-// backup may then have another job with the same number. An empty name asks for nothing.
+// Throws FileError if the job's own file is gone, or is not where the next job will look. A folder
+// that was emptied or put back from a backup may then have another job with the same number. An
+// empty name asks for nothing.
 void require_owner(Files& files, const std::string& owner_file);
 
 // Finds out whether packs are there, at their full length. It looks at each only once.

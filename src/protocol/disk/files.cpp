@@ -10,6 +10,7 @@ std::string describe(int code) {
   if (code == FileError::kLaterVersion) return " was written by a later release of Tidelock";
   if (code == FileError::kTakenOver) return " has been taken over by another job";
   if (code == FileError::kUnmatched) return " or its other copy is from another folder";
+  if (code == FileError::kReplaced) return " has been replaced by another folder";
   return ": " + std::generic_category().message(code);
 }
 

@@ -18,6 +18,7 @@ class FileError : public std::runtime_error {
   static constexpr int kLaterVersion = -2;  // of the format
   static constexpr int kTakenOver = -3;     // by a later writer of the folder
   static constexpr int kUnmatched = -4;     // the two copies of the catalog
+  static constexpr int kReplaced = -5;      // the folder, by another of its name
 
   // `code` is one of those, or an errno.
   FileError(const std::string& path, int code);
@@ -58,6 +59,9 @@ class Files {
   virtual void remove(const std::string& name) = 0;
   // Makes the changes to the folder's own names survive a power cut.
   virtual void sync_names() = 0;
+
+  // Throws unless that file is there, and the folder's path still leads to it.
+  virtual void require_in_place(const std::string& name) { open(name); }
 
   virtual std::uint64_t random_number() = 0;
 

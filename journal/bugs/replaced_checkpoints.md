@@ -1,0 +1,13 @@
+# Syncs succeeded into a folder that had been replaced
+
+**Found by** a tester (a model).
+
+**How it showed.** During a job, its checkpoint folder was moved aside, and a copy put in its place. A later sync succeeded and the job exited with 0, but the next job restored an older save.
+
+**Cause.** The job reaches its folder through a descriptor, and never checked that the path still led there.
+
+**Fix.** Wherever it checks for its `job-` file, it also finds that by the path, and compares the inodes of the file and the folder. Following the path to the copy was rejected: that may be half made, and machines would change over at different times.
+
+**Cost.** Two more opens and four `fstat` calls at each check, on a disk thread. It was not timed.
+
+**Test.** `test_a_job_whose_folder_is_moved_away_fails_its_syncs_and_its_end`.
