@@ -16,6 +16,7 @@ class FirstError {
   explicit FirstError(const Comm& comm) : rank_(comm.rank()) {}
 
   bool good() const { return error_class_ == MPI_SUCCESS; }
+  int error_class() const { return error_class_; }
   // Runs `step`, unless an earlier one has failed.
   template <class Step>
   void attempt(Step step) {

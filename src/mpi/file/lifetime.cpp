@@ -218,6 +218,7 @@ struct Settled {
   bool is_first = false;  // of the survivors, and so the one to clean up
   bool any_said = false;  // unknown, and so false, if the file is revoked
   bool is_revoked = false;
+  std::optional<Error> upset;  // a revocation, or the absence of a rank
 };
 
 // A collective that fails may do so at only some ranks. This ends alike at every survivor, unless
@@ -234,18 +235,18 @@ Settled settle(Comm& comm, FirstError& first_error, bool says = false, Held* hel
   }
   agreement.wait_until_done();
   const Ballot& outcome = agreement.decision;
-  if (const Error* error = agreement.error()) {
-    first_error.note(*error);
-    if (error->error_class() != MPIX_ERR_REVOKED) return {};
-  } else if (const std::optional<Error> absent = absence(outcome, *comm.group)) {
-    first_error.note(*absent);
+  const Error* error = agreement.error();
+  const std::optional<Error> upset = error != nullptr ? *error : absence(outcome, *comm.group);
+  if (upset) {
+    first_error.note(*upset);
+    if (error != nullptr && error->error_class() != MPIX_ERR_REVOKED) return {};
   } else if ((outcome.flags & kGood) == 0) {
     first_error.note(Error(MPI_ERR_IO, "the call failed at another rank"));
   }
   int first = 0;
   while (first < comm.rank() && port::failed(comm.group->job_rank(first))) ++first;
-  const bool is_revoked = agreement.error() != nullptr;
-  return {first == comm.rank(), !is_revoked && (outcome.flags & kSilent) == 0, is_revoked};
+  const bool is_revoked = error != nullptr;
+  return {first == comm.rank(), !is_revoked && (outcome.flags & kSilent) == 0, is_revoked, upset};
 }
 
 void close_everywhere(File& file) {
@@ -266,7 +267,7 @@ void close_everywhere(File& file) {
     first_error.note(error);
   }
   const bool fenced = is_confirmed(window_hold());
-  auto [last_out, any_fenced, revoked] = settle(comm, first_error, fenced);
+  auto [last_out, any_fenced, revoked, upset] = settle(comm, first_error, fenced);
   if (last_out) file.shared_pointer.remove_name();
   if (!deletes) return first_error.throw_if_bad(comm);
   // Another handle on the same file may have deleted it.
@@ -352,6 +353,8 @@ void File_open(MPI_Comm comm, const char* filename, int amode, MPI_Info info, MP
   const Settled remote = settle(*file->comm, first_error, file->shared_pointer.is_remote());
   if (remote.is_first && !(remote.any_said && first_error.good()))
     file->shared_pointer.remove_name();
+  // The signs by which the others know rank 0's file go with that rank.
+  if (remote.upset && first_error.error_class() == MPI_ERR_NOT_SAME) throw Error(*remote.upset);
   first_error.throw_if_bad(*file->comm);
   file->errhandler = default_errhandler();
   file->mergers = order_mergers(*file->comm->group);
