@@ -17,7 +17,7 @@
 | A list of fixed length, with the old way once it is full | A program that cancels thousands of sends would wait again. The engine keeps the overflow, and a rank that finds the list short asks for the rest |
 
 **What no runtime can do.** The wait still needs the receiver's machine. While that is silent, the sender cannot know whether the message was received, and could end the wait only by never cancelling anything.
-The wait for a cancelled receive that has matched a long message needs the sender's bytes, and so its calls.
+The wait for a cancelled receive that has matched a long message needs the sender's bytes, and so its calls. The match cannot be undone, since the first bytes are in the buffer. A fix would have the sender's engine pack and stream the rest, and was not tried. `messages/cancel_matched` is expected to fail.
 
 **Cost.** A fenced store for each matched offer, and one more short message for each matched probe of one. A message that leaves at once pays a test of a flag. Those were not timed. Within a machine a cancellation now passes the engine, which took 13 µs at best, and 8 ms on a host with a load of 700. The mailbox and the records changed, which no file stores.
 

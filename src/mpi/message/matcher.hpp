@@ -41,6 +41,8 @@ struct Arrival
     append(notice.early);
   }
 
+  bool is_unmatched() const { return boost::intrusive::list_base_hook<>::is_linked(); }
+
   // For one that has no bytes yet. Throws std::bad_alloc, which append() then cannot.
   void make_room(std::int64_t size) {
     if (Spill::users == 0 || size == 0) return copy.reserve(size);

@@ -139,7 +139,7 @@ void Receiver::on_notice(const Notice& notice) {
   if (dispose_of(notice)) return;
   try {
     auto arrival = std::make_unique<Arrival>(notice);
-    if (notice.coming == 0 && notice.wants_answer) bare_.insert(*arrival);
+    if (notice.coming == 0 && notice.wants_answer) offers_.insert(*arrival);
     if (notice.coming == 0) return matcher_.keep(std::move(arrival));
     incomplete_[notice.route.peer] = std::move(arrival);
   } catch (const std::bad_alloc&) {
@@ -149,8 +149,8 @@ void Receiver::on_notice(const Notice& notice) {
 
 // The offer keeps its place among the arrivals, and may be matched before all its bytes are here.
 void Receiver::on_push(Rank source, const StreamFrame& frame) {
-  const auto arrival = bare_.find(frame.id);
-  if (arrival == bare_.end())
+  const auto arrival = offers_.find(frame.id);
+  if (arrival == offers_.end())
     return repay(source, FrameKind::kEagerCredit, eager_cost(frame.bytes));
   try {
     arrival->make_room(frame.bytes);
@@ -163,7 +163,7 @@ void Receiver::on_push(Rank source, const StreamFrame& frame) {
 }
 
 void Receiver::on_early(Rank source, const StreamFrame& frame, Bytes payload) {
-  if (const auto pushed = bare_.find(frame.id); pushed != bare_.end()) {
+  if (const auto pushed = offers_.find(frame.id); pushed != offers_.end()) {
     pushed->coming -= frame.bytes;
     return pushed->append(payload);
   }
@@ -172,11 +172,14 @@ void Receiver::on_early(Rank source, const StreamFrame& frame, Bytes payload) {
   found->second->append(payload);
   if ((found->second->coming -= frame.bytes) > 0) return;
   std::unique_ptr<Arrival> arrival = std::move(incomplete_.extract(found).mapped());
-  if (!dispose_of(*arrival)) matcher_.keep(std::move(arrival));
+  if (dispose_of(*arrival)) return;
+  if (arrival->wants_answer) offers_.insert(*arrival);
+  matcher_.keep(std::move(arrival));
 }
 
 void Receiver::drop_offer(std::uint64_t offer) {
-  drop_arrivals([&](const Arrival& arrival) { return arrival.offer == offer; });
+  const auto arrival = offers_.find(offer);
+  if (arrival != offers_.end() && arrival->is_unmatched()) repay(*matcher_.take(*arrival));
 }
 
 void Receiver::on_abandoned(const StreamFrame& frame) {

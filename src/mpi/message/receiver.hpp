@@ -76,10 +76,10 @@ class Receiver {
 
   Matcher matcher_;
   std::unordered_map<std::uint64_t, Receive*> streams_;  // by offer
-  // Offers that came without bytes, which may yet be pushed.
+  // Offers that may yet be pushed or withdrawn, once any early bytes have come.
   boost::intrusive::set<Arrival, boost::intrusive::key_of_value<OfferOf>,
                         boost::intrusive::constant_time_size<false>>
-      bare_;
+      offers_;
   // By sender: an offer whose early bytes are still coming. Nothing can overtake it meanwhile.
   std::unordered_map<Rank, std::unique_ptr<Arrival>> incomplete_;
   port::ByRank<Debt> debts_;                   // credit not yet returned

@@ -1,0 +1,27 @@
+// MPI makes the wait for a cancelled receive local. Here it has matched a long message from another
+// machine, whose sender makes no call for up to 5 s. "control": the message is short.
+#include <mpi.h>
+#include <stdio.h>
+#include <unistd.h>
+
+int main(int argc, char** argv) {
+  static char field[4 << 20];
+  int rank;
+  MPI_Request request;
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (rank == 0) {
+    MPI_Isend(field, argc > 1 ? 1 : sizeof field, MPI_BYTE, 1, 0, MPI_COMM_WORLD, &request);
+    fclose(fopen("computing", "w"));
+    for (int naps = 0; naps < 500 && access("ended", F_OK) != 0; ++naps) usleep(10000);
+    printf("RESULT name=cancel_matched ok=%d\n", access("ended", F_OK) == 0);
+  } else {
+    while (access("computing", F_OK) != 0) usleep(10000);
+    MPI_Probe(0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Irecv(field, sizeof field, MPI_BYTE, 0, 0, MPI_COMM_WORLD, &request);
+    MPI_Cancel(&request);
+  }
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  fclose(fopen("ended", "w"));
+  return MPI_Finalize();
+}
