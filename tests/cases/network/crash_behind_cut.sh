@@ -12,7 +12,7 @@ for i in 1 2; do
 done
 on 1 setsid -w timeout -k 2 55 "$BIN/mpiexec" -n 2 --expel-after $expel --hostfile hostfile --launcher-exec $W/rsh ./model > out 2>&1 & job=$!
 await_file ready || exit 2; sleep $calm
-ip link set port2 nomaster; sleep 5.5; touch go; sleep 0.5; ip link set port2 master switch
+stop_switch; sleep 5.5; touch go; sleep 0.5; resume_switch
 wait $job; status=$?; cat out
 seconds=$(grep -o 'seconds=.*' out | cut -d= -f2)
 result crash_behind_cut $((status == 0 && ${seconds:-99} < 5)) status=$status seconds=$seconds

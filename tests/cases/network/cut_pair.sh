@@ -3,7 +3,7 @@
 # usage: cut_pair.sh BIN [control]. The control loses nothing.
 . "$(dirname "$0")/../lib/hosts.sh"
 "$BIN/mpicc" "$HERE/one_pair.c" -o program || exit 2
-make_hosts 3; start_job 40 ./program 2 1
+make_hosts 3; start_job 40 ./program 7 1
 touch go; sleep 0.3
 [ "$2" = control ] || { drop 2 'ip saddr 10.99.0.3'; drop 3 'ip saddr 10.99.0.2'; }
 sleep 7; heal; wait

@@ -28,6 +28,7 @@ def model():
         win.Unlock(1)
     world.Barrier()
     if world.rank == 1:
+        world.Recv(bytearray(), 0)
         time.sleep(0.3)
         if ending == "exit":
             sys.exit("the time step is too long")
@@ -43,6 +44,8 @@ def model():
             finally:
                 win.Unlock(1)
             right, wrong = right + (got == strip), wrong + (got != strip)
+            if right + wrong == 1:
+                world.Send(b"", 1)
             if got != strip:
                 sample = ",".join(f"{value:.3g}" for value in got[:5])
     except MPI.Exception as cause:
