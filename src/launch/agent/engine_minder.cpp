@@ -40,7 +40,7 @@ bool EngineMinder::ranks_are_stranded() {
   if (!engine || engine->halt == Halt::kNone || engine->has_run) return false;
   return std::ranges::any_of(ranks_, [](auto& entry) {
     const auto rank = entry.second.look();
-    return rank && rank->halt == Halt::kNone;
+    return rank && rank->halt == Halt::kNone && !rank->is_stopping;
   });
 }
 

@@ -183,7 +183,8 @@ std::optional<ProcessProbe::Sight> ProcessProbe::look() {
   if (halt >= Halt::kCoreDump) return Sight{halt};
   const bool has_run = std::exchange(switches_, thread.switches()) != thread.switches();
   const bool sleeps = halt == Halt::kNone && thread.state() != 'R';
-  return Sight{sleeps && is_frozen(folder) ? Halt::kFrozen : halt, has_run};
+  return Sight{sleeps && is_frozen(folder) ? Halt::kFrozen : halt, has_run,
+               thread.signals("ShdPnd")[SIGSTOP - 1]};
 }
 
 }  // namespace tidelock::launch

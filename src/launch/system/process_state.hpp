@@ -43,7 +43,8 @@ class ProcessProbe {
  public:
   struct Sight {
     Halt halt = Halt::kNone;
-    bool has_run = false;  // since the last look, as one does that a tracer stops at every call
+    bool has_run = false;      // since the last look, as one does that a tracer stops at every call
+    bool is_stopping = false;  // SIGSTOP waits for the end of a system call, such as vfork
   };
 
   explicit ProcessProbe(pid_t pid) : pid_(pid) {}
