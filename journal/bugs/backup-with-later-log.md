@@ -13,3 +13,11 @@ Found by a tester (a model).
 **Cost.** Two more files and syncs for each member.
 
 **Tests.** `ensemble/living_backup`, `test_a_record_without_its_link_counts_only_for_a_finished_folder`.
+
+## A copy that spans two runs
+
+Another tester (a model) let the copy reach `.tidelock` only after the next run had begun. Only the last run's members were looked at, so this one stayed done with half a result.
+
+The history now notes each member whose mark it has seen, and every run looks at those. Members of version 1 never had a mark. Writing marks for them was rejected, since their folders may be read-only. A copy that never saw such a member at all still passes for one from which it was moved away.
+
+That costs one listing for each done member when a run begins. `test_a_copy_from_before_a_members_end_is_noticed_runs_later` fails without it.

@@ -240,6 +240,25 @@ def test_a_record_without_its_link_counts_only_for_a_finished_folder(
     assert read(ensemble, "0/done/stdout").endswith("finished\n")
 
 
+@pytest.mark.parametrize("is_copy", [True, False])
+def test_a_copy_from_before_a_members_end_is_noticed_runs_later(
+    ensemble: Ensemble, is_copy: bool
+) -> None:
+    ensemble.hold.touch()
+    run = ensemble.start(ONE)
+    ensemble.await_running("0/1")
+    backup = shutil.copytree(ensemble.state / "0", ensemble.home / "backup")
+    ensemble.hold.unlink()
+    ensemble.end(run, 0)
+    ensemble.run(ONE)
+    (ensemble.state / "0/done").unlink()
+    if is_copy:
+        shutil.rmtree(ensemble.state / "0")
+        backup.rename(ensemble.state / "0")
+    ensemble.run(ONE)
+    assert causes(ensemble) == {"0": ["stopped", None] if is_copy else [None]}
+
+
 @pytest.mark.parametrize("option", ["--prepare", "--check"])
 @pytest.mark.parametrize("text", ["true && A=b './my scripts/step'; true", "(./step) | cat"])
 def test_a_later_program_that_only_the_starting_folder_has_is_named(

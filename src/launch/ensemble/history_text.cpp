@@ -70,6 +70,7 @@ class Reader {
       history_.members.push_back({from_exact(record.at("name")), record.at("listed"),
                                   record.at("failed"), record.at("forgiven"),
                                   record.at("prepared")});
+      history_.members.back().marked = record.value("marked", false);
       if (!index_.emplace(history_.members.back().name, index_.size()).second)
         throw std::invalid_argument("a name repeats");
     } else {
@@ -144,7 +145,8 @@ std::string encode_history(const History& history) {
                      {"listed", member.listed},
                      {"failed", member.failed},
                      {"forgiven", member.forgiven},
-                     {"prepared", member.prepared}});
+                     {"prepared", member.prepared},
+                     {"marked", member.marked}});
     for (const ensemble::Attempt& each : member.attempts) rest += encode_attempt(member.name, each);
   }
   for (const std::string& event : history.events) rest += encode_event(event);

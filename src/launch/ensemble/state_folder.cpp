@@ -94,6 +94,20 @@ auto prepared_before(std::uint32_t number, const Strings& names, std::uint32_t k
   return found;
 }
 
+bool has_finished_mark(const Strings& names, std::uint32_t number) {
+  return std::ranges::count(names, formatted("{}{}", kFinished, number)) > 0;
+}
+
+// For a member that was done long ago. Archiving may have emptied its folder, or put anything in
+// its place.
+bool shows_only_its_start(FileTree& files, const ensemble::Member& member) try {
+  const Strings names = files.list(member.name);
+  return *prepared_before(UINT32_MAX, names, 0).begin() != 0 &&
+         std::ranges::count(names, "done") == 0 && !has_finished_mark(names, member.last_number());
+} catch (const FileError&) {
+  return false;
+}
+
 }  // namespace
 
 std::optional<History> read_history(FileTree& files) {
@@ -217,18 +231,22 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
       continue;
     }
     ensemble::Attempt& attempt = member.attempts.back();
-    if (attempt.run != last || !history.marks_finished) continue;
-    const Strings names = files_.list(member.name);
-    const bool has_finished = !shows_attempts(names)
-                                  ? present.contains(outer_mark(member.name))
-                                  : std::ranges::count(names, "done") > 0 ||
-                                        files_.read(finished_mark(member.name, attempt.number));
+    const bool is_recent = attempt.run == last && history.marks_finished;
+    bool has_finished = true;
+    if (is_recent) {
+      const Strings names = files_.list(member.name);
+      member.marked = has_finished_mark(names, attempt.number);
+      has_finished = shows_attempts(names) ? member.marked || std::ranges::count(names, "done") > 0
+                                           : present.contains(outer_mark(member.name));
+    } else if (member.marked && present.contains(member.name)) {
+      member.marked = has_finished = !shows_only_its_start(files_, member);
+    }
     if (!has_finished) {
       attempt.ending = Ending::kStopped;
       attempt.reason = "this folder is a copy from before its end";
       find_unrecorded(member, last);
     }
-    if (lacks_link(member.name, attempt)) done.push_back({member.name, attempt});
+    if (is_recent && lacks_link(member.name, attempt)) done.push_back({member.name, attempt});
   }
   make_links(done);
   publish(run_file("history"), [&](const std::string& draft) {

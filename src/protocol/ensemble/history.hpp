@@ -61,6 +61,7 @@ struct Member {
   std::uint32_t forgiven = 0;     // attempts up to this number count against no budget
   std::uint32_t prepared = 0;     // the latest attempt whose prepare command succeeded, or 0
   std::vector<Attempt> attempts;  // by number
+  bool marked = false;            // a run has seen the mark of its done attempt in its folder
 
   MemberState state() const;
   std::uint32_t last_number() const { return attempts.empty() ? 0 : attempts.back().number; }
