@@ -2,6 +2,7 @@
 // calls safe to roll back.
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <random>
 
 #include "data/strided.hpp"
@@ -59,6 +60,13 @@ class Story {
     return digests_.empty();
   }
 
+  // Nearly all of the run lies beyond the report.
+  bool rewrite_bytewise(std::int64_t blocks) {
+    std::vector<std::byte> before = bytes_;
+    digests_.rewritten(memory_, {0, 1, blocks, 1}, before.data());
+    return digests_.empty();
+  }
+
  private:
   struct Plain final : Memory {
     explicit Plain(std::byte* bytes) : Memory(bytes) {}
@@ -112,6 +120,13 @@ TEST(Digests, SeeAStoreIntoTornBytesAndNoOther) {
 }
 
 TEST(Digests, GoOnceAllIsRewritten) { EXPECT_TRUE(Story(1).rewrite_all()); }
+
+TEST(Digests, AWriteCostsNoMoreThanTheReportsOwnBlocks) {
+  Story story(1);
+  const std::clock_t began = std::clock();
+  EXPECT_TRUE(story.rewrite_bytewise(5'000'000'000));
+  EXPECT_LT(std::clock() - began, 2 * CLOCKS_PER_SEC);
+}
 
 }  // namespace
 }  // namespace tidelock::protocol

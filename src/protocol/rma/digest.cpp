@@ -177,7 +177,39 @@ Progress Digest::compare(Memory& memory, Stretch& rest, Effort& allowance) {
   return Progress::kDone;
 }
 
-void Digest::rewritten(Memory& memory, const Stretch& block, const std::byte* before) {
+// The numbers of the run's blocks that meet the report's. Nothing if the report has more there.
+std::optional<std::vector<std::int64_t>> Digest::watched_blocks(const Run& run) {
+  if (run.count == 1 || run.stride == 0) return std::nullopt;
+  const Stretch all = run.stretch();
+  const std::int64_t step = std::abs(run.stride);
+  std::vector<std::int64_t> found;
+  std::int64_t budget = run.count;
+  std::int64_t next = 0;  // from the lowest block
+  for (auto piece = piece_from(all.begin); piece != pieces_.end() && piece->bytes.meets(all);
+       ++piece) {
+    for (const Run& each : piece->runs) budget -= each.count;
+    if (--budget <= 0) return std::nullopt;
+    for_each_block(piece->runs, [&](const Stretch& block) {
+      next = std::max(next, (block.begin - all.begin - run.length + step) / step);
+      for (; next < run.count && all.begin + next * step < block.end; ++next)
+        found.push_back(run.stride > 0 ? next : run.count - 1 - next);
+    });
+  }
+  return found;
+}
+
+// Many reports may each hold a thin column of what one run covers.
+void Digest::rewritten(Memory& memory, const Run& run, const std::byte* before) {
+  const auto chosen = watched_blocks(run);
+  for (std::int64_t i = 0; i < (chosen ? std::ssize(*chosen) : run.count); ++i) {
+    const std::int64_t number = chosen ? (*chosen)[i] : i;
+    const std::int64_t begin = run.offset + number * run.stride;
+    block_rewritten(memory, {begin, begin + run.length},
+                    before != nullptr ? before + number * run.length : nullptr);
+  }
+}
+
+void Digest::block_rewritten(Memory& memory, const Stretch& block, const std::byte* before) {
   for (auto piece = piece_from(block.begin); piece != pieces_.end() && piece->bytes.meets(block);
        ++piece) {
     if (piece->left == 0) continue;

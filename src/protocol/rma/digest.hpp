@@ -28,9 +28,9 @@ class Digest {
   // Spoils the report if a piece that meets `rest` has changed. It cuts off `rest` what it has
   // done.
   Progress compare(Memory& memory, Stretch& rest, Effort& allowance);
-  // Stops watching a block that has been written. `before` has the bytes that were there. If it is
+  // Stops watching a run that has been written. `before` has the bytes that were there. If it is
   // null, the rest of a piece that is partly written is taken as it is now.
-  void rewritten(Memory& memory, const Stretch& block, const std::byte* before);
+  void rewritten(Memory& memory, const Run& run, const std::byte* before);
 
  private:
   __extension__ using Sum = unsigned __int128;
@@ -54,6 +54,8 @@ class Digest {
 
   std::vector<Run> cut_below(std::int64_t limit);
   std::deque<Piece>::iterator piece_from(std::int64_t offset);
+  std::optional<std::vector<std::int64_t>> watched_blocks(const Run& run);
+  void block_rewritten(Memory& memory, const Stretch& block, const std::byte* before);
 
   std::shared_ptr<Report> report_;
   std::optional<Ledger::Reader> reader_;  // until it has given all ranges

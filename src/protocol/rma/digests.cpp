@@ -1,7 +1,5 @@
 #include "protocol/rma/digests.hpp"
 
-#include "data/strided.hpp"
-
 namespace tidelock::protocol {
 
 Stretch Digests::watched() const {
@@ -29,12 +27,7 @@ Progress Digests::take(Memory& memory, Effort& allowance) {
 
 void Digests::rewritten(Memory& memory, const Run& run, const std::byte* before) {
   for (Digest& digest : all_) {
-    if (!digest.watched().meets(run.stretch())) continue;
-    const std::byte* values = before;
-    for_each_block({&run, 1}, [&](const Stretch& block) {
-      digest.rewritten(memory, block, values);
-      if (values != nullptr) values += run.length;
-    });
+    if (digest.watched().meets(run.stretch())) digest.rewritten(memory, run, before);
   }
   drop_finished();
 }
