@@ -41,6 +41,6 @@ The first form of `alias_in_write` never lost the store: on two cores, one threa
 
 What came and went before that first write is unknown, so its round counts all shared memory as used just then. The counts of changes, which every far write summed, are gone. That first round is now needed even if the machine has no alias yet.
 
-**What remains, by reading.** Until that first round, a dynamic window is surveyed at most a tenth of the time. So a put into a region that was mapped and attached in the last 100 ms at most may not be known to reach shared memory, and then starts no round.
+**What remains, by reading.** Until that first round, a rank's mappings are [surveyed](bugs/much_attached.md) at most a tenth of the time. So while it keeps attaching, a put into a region that was mapped since the last survey may not be known to reach shared memory, and then starts no round.
 
 **Cost.** After that first write, `MPI_Win_attach` took 118 µs, where it had taken 0.2 µs. Until then it still takes 0.2 µs. Each is the mean of 2,000 calls in one run, with four ranks on two cores.

@@ -6,6 +6,14 @@ namespace tidelock::engine {
 
 using wire::RegionLog;
 
+DynamicMemory::DynamicMemory(Gates& gates, Exposures& exposures, RankPort& owner,
+                             const wire::Expose& window, Mapping log)
+    : ProcessMemory(gates, exposures, owner, window, 0, 0), log_(std::move(log)) {
+  if (!owner.surveyor) owner.surveyor = std::make_shared<Surveyor>();
+  surveyor_ = owner.surveyor;
+  surveyor_->add(this->log().written);
+}
+
 // A rank that writes nonsense in its log exposes only its own memory.
 bool DynamicMemory::has_attached(std::span<const Run> runs) {
   const std::uint64_t unread = log().written.load() - read_;
@@ -13,11 +21,12 @@ bool DynamicMemory::has_attached(std::span<const Run> runs) {
     const auto [address, size] = log().changes[read_++ % RegionLog::kChanges];
     if (size >= 0) {
       if (!regions_.attach(address, size)) continue;
-      expose({address, address + size});
+      expose(*surveyor_->latest(log().written).pages, {address, address + size});
       ever_attached_.cover({address, address + size});
-      unsurveyed_.cover({address, address + size});
+      unsurveyed_[address] = read_;
     } else if (const Stretch region = regions_.region_from(address); regions_.detach(address)) {
       withdraw(region);
+      unsurveyed_.erase(address);
     }
   }
   if (unread != 0) log().read.store(read_, std::memory_order_release);
@@ -34,18 +43,6 @@ Stretch DynamicMemory::ever_exposed() {
   return ever_attached_;
 }
 
-// A region may have been attached before a survey had found its mapping.
-void DynamicMemory::expose_shared_regions() {
-  const Stretch fresh = std::exchange(unsurveyed_, {});
-  for (const auto& [mapped, place] : files().shared_among(fresh)) {
-    for (Stretch region = regions_.region_from(mapped.begin); region.meets(mapped);
-         region = regions_.region_from(region.end)) {
-      withdraw(region);
-      expose(region);
-    }
-  }
-}
-
 // It leaps from regions to files and back, since there may be very many of either.
 void DynamicMemory::publish_survey() {
   Stretch on_disk;
@@ -58,35 +55,39 @@ void DynamicMemory::publish_survey() {
   log().surveyed = surveyed_;
 }
 
-void DynamicMemory::look_for_aliases() {
+// Unless it is needed, it is put off while regions change very often.
+void DynamicMemory::survey(bool is_needed) {
   const std::uint64_t written = log().written.load();
   if (written == surveyed_) return;
-  const Time began = read_clock();
-  survey();
+  if (surveyor_->latest(log().written).changes != written && (is_needed || surveyor_->has_time()))
+    surveyor_->survey(thread());
+  const auto [pages, changes] = surveyor_->latest(log().written);
+  if (std::exchange(surveyed_, changes) == changes) return;
+  take_files_from(*pages);
   has_attached({});
-  expose_shared_regions();
-  surveyed_ = written;
+  for (const auto& [address, change] : unsurveyed_) {
+    const Stretch region = regions_.region_from(address);
+    withdraw(region);
+    expose(*pages, region);
+  }
+  std::erase_if(unsurveyed_, [&](const auto& each) { return each.second <= surveyed_; });
   publish_survey();
-  next_survey_ = began + std::min(10 * (read_clock() - began), Time(100ms));
 }
+
+void DynamicMemory::look_for_aliases() { survey(true); }
 
 void DynamicMemory::watch_for_aliases() {
   log().is_watched = true;
   look_for_aliases();
 }
 
-// These surveys take at most a tenth of the time, however often regions change.
-void DynamicMemory::survey_if_due() {
-  if (log().written.load() != surveyed_ && read_clock() >= next_survey_) look_for_aliases();
-}
-
 bool DynamicMemory::may_stall() {
-  survey_if_due();
+  survey(false);
   return files().meet(0, UINT64_MAX);
 }
 
 bool DynamicMemory::may_have_aliases() {
-  survey_if_due();
+  survey(false);
   has_attached({});
   return ProcessMemory::may_have_aliases();
 }

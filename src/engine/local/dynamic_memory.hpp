@@ -1,6 +1,7 @@
 // A dynamic window: those parts of a program's memory that its log says are attached.
 #pragma once
 
+#include "engine/local/surveyor.hpp"
 #include "engine/local/window_memory.hpp"
 #include "protocol/rma/bounds.hpp"
 #include "wire/regions.hpp"
@@ -10,8 +11,8 @@ namespace tidelock::engine {
 class DynamicMemory final : public ProcessMemory {
  public:
   DynamicMemory(Gates& gates, Exposures& exposures, RankPort& owner, const wire::Expose& window,
-                Mapping log)
-      : ProcessMemory(gates, exposures, owner, window, 0, 0), log_(std::move(log)) {}
+                Mapping log);
+  ~DynamicMemory() override { surveyor_->remove(log().written); }
 
   bool has_attached(std::span<const Run> runs) override;
   Stretch region_from(std::int64_t offset) override;
@@ -24,10 +25,9 @@ class DynamicMemory final : public ProcessMemory {
  private:
   Result load_unmapped(std::span<const Run> runs, std::byte* packed) override;
   Moved store_unmapped(std::span<const Run> runs, const std::byte* packed) override;
-  void survey_if_due();
+  void survey(bool is_needed);
   void publish_survey();
   wire::RegionLog& log() const { return *log_.as<wire::RegionLog>(); }
-  void expose_shared_regions();
   template <class Transfer>
   Moved visit(std::span<const Run> runs, Transfer transfer);
 
@@ -35,9 +35,9 @@ class DynamicMemory final : public ProcessMemory {
   std::uint64_t read_ = 0;
   protocol::Bounds regions_{0};
   std::uint64_t surveyed_ = 0;  // how much of the log had been written then
-  Time next_survey_{};
+  std::shared_ptr<Surveyor> surveyor_;
   Stretch ever_attached_;
-  Stretch unsurveyed_;  // has the regions that were attached since the last survey
+  std::map<std::int64_t, std::uint64_t> unsurveyed_;  // later regions, and their places in the log
 };
 
 }  // namespace tidelock::engine

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <bit>
 #include <mutex>
 
 #include "base/fd.hpp"
@@ -15,29 +16,34 @@ Exposures::Exposures(const Arena& arena) {
   shared_heap_ = in_arena(arena.page().heaps.shared_start);
 }
 
+Exposures::Parts& Exposures::parts_like(const Stretch& addresses) {
+  const auto bytes = static_cast<std::uint64_t>(addresses.end - addresses.begin);
+  return parts_[static_cast<std::int64_t>(std::bit_ceil(bytes))];
+}
+
 void Exposures::Window::add(const Stretch& addresses, const FilePlace& place) {
   const bool is_own = all_.arena_ <= place && place < all_.shared_heap_;
   if (addresses.empty() || is_own || mine_.contains(addresses.begin)) return;
   const std::int64_t bytes = addresses.end - addresses.begin;
   const std::lock_guard lock(all_.mutex_);
-  const auto end = all_.parts_.lower_bound(place + bytes);
-  for (auto each = all_.parts_.lower_bound(place + -all_.longest_); each != end; ++each) {
-    const auto& [other, there] = each->second;
-    const std::int64_t lead = place.offset - each->first.offset;
-    if (lead >= there.end - there.begin) continue;
-    if (other->rank_ == rank_ && there.begin + lead == addresses.begin) continue;
-    other->has_met_another_ = has_met_another_ = true;
+  for (const auto& [longest, parts] : all_.parts_) {
+    const auto end = parts.lower_bound(place + bytes);
+    for (auto each = parts.lower_bound(place + -longest); each != end; ++each) {
+      const auto& [other, there] = each->second;
+      const std::int64_t lead = place.offset - each->first.offset;
+      if (lead >= there.end - there.begin) continue;
+      if (other->rank_ == rank_ && there.begin + lead == addresses.begin) continue;
+      other->has_met_another_ = has_met_another_ = true;
+    }
   }
-  all_.longest_ = std::max(all_.longest_, bytes);
-  mine_[addresses.begin] = all_.parts_.insert({place, {this, addresses}});
+  mine_[addresses.begin] = all_.parts_like(addresses).insert({place, {this, addresses}});
 }
 
 void Exposures::Window::remove(const Stretch& addresses) {
   auto each = mine_.lower_bound(addresses.begin);
   for (; each != mine_.end() && each->first < addresses.end; each = mine_.erase(each)) {
     const std::lock_guard lock(all_.mutex_);
-    all_.parts_.erase(each->second);
-    if (all_.parts_.empty()) all_.longest_ = 0;
+    all_.parts_like(each->second->second.addresses).erase(each->second);
   }
 }
 

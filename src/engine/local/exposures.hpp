@@ -42,12 +42,14 @@ class Exposures {
   };
   using Parts = std::multimap<FilePlace, Part>;  // by their first bytes
 
+  Parts& parts_like(const Stretch& addresses);
+
   FilePlace arena_;
   FilePlace shared_heap_;  // each byte below is one rank's own
 
   Mutex mutex_;
-  Parts parts_;
-  std::int64_t longest_ = 0;  // since there were none
+  // By a bound on their lengths, so that a long one does not widen the search among short ones.
+  std::map<std::int64_t, Parts> parts_;
 };
 
 // One thread at a time may change it.

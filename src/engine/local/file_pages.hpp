@@ -27,6 +27,8 @@ class FilePages {
 
   // Reads /proc.
   void survey(pid_t thread);
+  // Takes over what that one found on disks.
+  void copy_files_of(const FilePages& other) { parts_ = other.parts_; }
   // The shared mappings that meet these addresses, each cut down to them.
   std::vector<Shared> shared_among(const Stretch& addresses) const;
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <set>
 
 #include "base/buffer.hpp"
@@ -11,6 +12,8 @@
 #include "wire/arena.hpp"
 
 namespace tidelock::engine {
+
+class Surveyor;
 
 class RankPort final : public protocol::Outbox {
  public:
@@ -77,6 +80,7 @@ class RankPort final : public protocol::Outbox {
 
   std::atomic<pid_t> pid = 0;
   std::atomic<std::uint64_t> mark = 0;  // as in wire::Expose, once it has had a window
+  std::shared_ptr<Surveyor> surveyor;   // once it has had a dynamic one
   bool denounced = false;
   std::uint64_t oom_points = 0;  // that have been taken from it
 

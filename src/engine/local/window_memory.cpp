@@ -129,15 +129,17 @@ ProcessMemory::ProcessMemory(Gates& gates, Exposures& exposures, RankPort& owner
   };
   check({});  // the system may refuse to let any byte be read
   if (size == 0) return;
-  survey();
+  FilePages survey;
+  survey.survey(thread_);
+  take_files_from(survey);
   for (const Run& end : {Run{0, 1}, Run{size - 1, 1}}) {
     if (!files_.meet(address + end.offset, address + end.offset + 1)) check({&end, 1});
   }
-  expose(addresses_of(address, size));
+  expose(survey, addresses_of(address, size));
 }
 
-void ProcessMemory::expose(const Stretch& addresses) {
-  for (const auto& [part, place] : files_.shared_among(addresses)) exposed_.add(part, place);
+void ProcessMemory::expose(const FilePages& survey, const Stretch& addresses) {
+  for (const auto& [part, place] : survey.shared_among(addresses)) exposed_.add(part, place);
 }
 
 bool ProcessMemory::is_at_hand(std::span<const Run> runs, bool writes) {

@@ -65,10 +65,10 @@ class ProcessMemory : public protocol::Memory {
  protected:
   Result load_unmapped(std::span<const Run> runs, std::byte* packed) override;
   Moved store_unmapped(std::span<const Run> runs, const std::byte* packed) override;
-  // Looks again for mapped files.
-  void survey() { files_.survey(thread_); }
-  // Makes known what the last survey found to be shared among these addresses.
-  void expose(const Stretch& addresses);
+  pid_t thread() const { return thread_; }
+  void take_files_from(const FilePages& survey) { files_.copy_files_of(survey); }
+  // Makes known what the survey found to be shared among these addresses.
+  void expose(const FilePages& survey, const Stretch& addresses);
   void withdraw(const Stretch& addresses) { exposed_.remove(addresses); }
   const FilePages& files() const { return files_; }
 

@@ -3,6 +3,11 @@
 #include <boost/container/small_vector.hpp>
 
 namespace tidelock::protocol::data {
+namespace {
+
+constexpr unsigned kRecordsPerLook = 64;  // at the clock
+
+}  // namespace
 
 void LinkInput::receive(Turn& turn, LinkId id, Bytes frames, std::optional<MachineId> relay) {
   SharedLink* shared = links_.open(id);
@@ -92,10 +97,13 @@ void LinkInput::apply_held(Turn& turn, SharedLink& shared) {
   ranks_.leave(turn);
 }
 
-// Returns the records that must wait for a new lease.
+// Returns the records that must wait for a new lease, or for the link's next turn.
 Bytes LinkInput::apply(Turn& turn, SharedLink& shared, Bytes records, Server::Arrival arrival) {
   const Directory& directory = context_.directory;
+  const Time until = turn.now.real + timing::kTick;
+  unsigned taken = 0;
   for (Bytes rest = records; const auto record = wire::take_record(rest); records = rest) {
+    if (++taken % kRecordsPerLook == 0 && context_.clock.now().real >= until) return records;
     const wire::Header& header = record.header;
     if (shared.is_ignored) break;
     if (const auto* handle = handlers_.for_engine.find(header.kind)) {

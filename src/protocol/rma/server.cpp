@@ -36,8 +36,12 @@ bool Server::expose(Rank rank, const wire::Expose& window, std::unique_ptr<Memor
   return true;
 }
 
+// The survey is made now, or a single later step could have any number of regions to look at.
 void Server::read_regions(Rank rank, ContextId window) {
-  if (Target* target = find_target(rank, window)) target->memory->has_attached({});
+  if (Target* target = find_target(rank, window)) {
+    target->memory->has_attached({});
+    target->memory->look_for_aliases();
+  }
 }
 
 std::pair<std::shared_ptr<Memory>, std::int64_t> Server::share_memory(Rank rank, ContextId window) {
