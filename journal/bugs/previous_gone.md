@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Test.** `test_an_attempt_is_not_sent_to_a_deleted_folder`. Both forms fail without the fix.
+
+**What the fix broke at first.** A tester (a model) had the prepare command delete the old folder. The ranks then got no `TIDELOCK_PREVIOUS`, started cold, and were done with a wrong series. The first machine now decides once, and the others read that from the attempt's mark. `test_all_steps_of_an_attempt_are_sent_to_the_same_folder` shows it.
+
+A link to scratch space that is gone is still named. That space may only be unmounted on one host, and to start afresh would throw the member's work away. Deleting the link does that.

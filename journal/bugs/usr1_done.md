@@ -16,3 +16,5 @@
 **Cost.** Without `--check`, a model that takes the signal as an order to save and go on runs again, from its restart files. A scheduler's other signals, such as `SIGXCPU`, still pass unseen: the engine can get that one for its own reasons.
 
 **Test.** `test_only_a_check_can_pass_an_attempt_that_was_warned_by_sigusr1`. Four of its six forms fail without the fix.
+
+**What the fix broke at first,** as a tester (a model) found. A signal during the prepare step threw the whole later run away, and a real failure after a signal lost its reason. Each has a test beside that one. A prepare command that a scheduler's signal kills still fails as `prepare`.

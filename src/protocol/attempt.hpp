@@ -72,7 +72,12 @@ struct AttemptProgress {
   std::uint8_t flags = 0;
 
   bool has(Flag flag) const { return (flags & flag) != 0; }
-  AttemptResult outcome() const { return has(kPassed) ? AttemptResult{.prepared = true} : result; }
+  AttemptResult outcome() const {
+    if (has(kPassed)) return {.prepared = true};
+    AttemptResult failure = result;
+    if (has(kInDoubt)) failure.cause = std::max(failure.cause, AttemptCause::kKilled);
+    return failure;
+  }
   void merge(const AttemptProgress& other) {
     AttemptResult its = other.result;
     its.reason = its.reason.substr(0, kLongestReason);

@@ -157,9 +157,10 @@ void Machine::doom_attempt(WorldId id) {
 
 void Machine::doubt_attempt(WorldId id, const std::string& why) {
   LocalWorld& world = worlds_.at(id);
-  if (!state_of_attempt(world)) return;
+  if (world.attempt.stage == LocalAttempt::Stage::kBeforeRanks || !state_of_attempt(world)) return;
+  // With the least of causes, so that any failure gives its own reason.
   note_in_attempt(world,
-                  {{.cause = AttemptCause::kKilled, .reason = why}, AttemptProgress::kInDoubt});
+                  {{.cause = AttemptCause::kCheck, .reason = why}, AttemptProgress::kInDoubt});
 }
 
 void Machine::kill_attempt(LocalWorld& world) {

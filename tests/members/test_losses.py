@@ -260,3 +260,11 @@ def test_an_attempt_is_not_sent_to_a_deleted_folder(ensemble, deleted, previous)
     shutil.rmtree(ensemble.state / deleted)
     ensemble.run(*options, "--retry-failed", command=["false"], status=1)
     assert os.path.basename((ensemble.state / "0/3/from").read_text().strip()) == previous
+
+
+def test_all_steps_of_an_attempt_are_sent_to_the_same_folder(ensemble):
+    prepare = '[ -z "$TIDELOCK_PREVIOUS" ] || rm -r "$TIDELOCK_PREVIOUS"'
+    test = '[ "${TIDELOCK_PREVIOUS##*/}" = 1 ]'
+    options = "--members 1 -n 2 --machines 2 --slots 1 --max-retries 1"
+    ensemble.run(options, "--prepare", prepare, "--check", test, command=["sh", "-c", test])
+    assert ensemble.done() == {"0": 2}

@@ -111,6 +111,28 @@ def test_only_a_check_can_pass_an_attempt_that_was_warned_by_sigusr1(
     assert causes(ensemble) == {"0": wanted}
 
 
+def test_a_warning_before_the_ranks_start_costs_no_attempt(ensemble: Ensemble) -> None:
+    ensemble.hold.touch()
+    prepare = (
+        '[ $TIDELOCK_MEMBER = 0 ] || { echo $$ > pid; while [ -e "$HOLD" ]; do sleep .02; done; }'
+    )
+    model = shell(f"[ $TIDELOCK_MEMBER = 0 ] || exit 0; trap 'rm \"$HOLD\"; exit' USR1; {WAIT}")
+    run = ensemble.start("--members 2 -n 1 --slots 2", "--prepare", prepare, command=model)
+    for name in "0/1/pid", "1/1/pid":
+        await_pid(ensemble, name)
+    os.kill(run.pid, signal.SIGUSR1)
+    ensemble.end(run, 0)
+    assert causes(ensemble) == {"0": ["killed", None], "1": [None]}
+
+
+def test_a_failure_after_a_warning_keeps_its_reason(ensemble: Ensemble) -> None:
+    run = ensemble.start(ONE, command=shell(f"trap 'exit 3' USR1; {WAIT}"))
+    await_pid(ensemble)
+    os.kill(run.pid, signal.SIGUSR1)
+    assert "status 3" in ensemble.end(run, 0).stderr
+    assert causes(ensemble) == {"0": ["killed", None]}
+
+
 @pytest.mark.parametrize("fate", ["late", "late-wrapped", "abort-0"])
 def test_ranks_that_were_cut_short_make_no_member_done(ensemble: Ensemble, fate: str) -> None:
     (ensemble.home / "names").write_text(fate)

@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <future>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -107,10 +108,12 @@ AttemptSetup Ensemble::setup(protocol::AttemptId id) {
   const auto path_of = [name, files = files_](std::uint32_t number) {
     return files->path_of(attempt_folder(name, number));
   };
+  const auto previous =
+      std::async(std::launch::deferred, &StateFolder::previous, folder, name, id.number, known)
+          .share();
   const auto environment = [=] {
     Strings all = settings;
-    if (const std::uint32_t previous = folder->previous(name, id.number, known))
-      all.push_back("TIDELOCK_PREVIOUS=" + path_of(previous));
+    if (previous.get() != 0) all.push_back("TIDELOCK_PREVIOUS=" + path_of(previous.get()));
     return all;
   };
   const Time patience = from_seconds(plan_.limits.expel_after_s);
@@ -118,7 +121,7 @@ AttemptSetup Ensemble::setup(protocol::AttemptId id) {
           .environment = environment,
           .make_folder =
               [=] { keep_trying(patience, [&] { folder->make_attempt(name, id.number, known); }); },
-          .note_prepared = [=] { folder->mark_prepared(name, id.number); },
+          .note_prepared = [=] { folder->mark_prepared(name, id.number, previous.get()); },
           .try_writing = [=] { folder->try_writing(); },
           .sync_files =
               [files = files_](const std::string& path) {

@@ -25,6 +25,10 @@ std::string run_file(const std::string& name) { return formatted("{}/{}", kRunFi
 
 std::string writer_folder(std::uint32_t run) { return run_file(name_of(Tenure{run, 0})); }
 
+std::string prepared_mark(const std::string& member, std::uint32_t number) {
+  return formatted("{}/{}{}", member, kPrepared, number);
+}
+
 std::string finished_mark(const std::string& member, std::uint32_t number) {
   return formatted("{}/{}{}", member, kFinished, number);
 }
@@ -293,15 +297,20 @@ void StateFolder::make_attempt(const std::string& member, std::uint32_t number,
   });
 }
 
-void StateFolder::mark_prepared(const std::string& member, std::uint32_t number) {
-  publish(formatted("{}/{}{}", member, kPrepared, number),
-          [&](const std::string& draft) { files_.append(draft, ""); });
+void StateFolder::mark_prepared(const std::string& member, std::uint32_t number,
+                                std::uint32_t previous) {
+  publish(prepared_mark(member, number), [&](const std::string& draft) {
+    files_.append(draft, previous != 0 ? std::to_string(previous) : "");
+  });
   files_.sync(member);
   files_.sync("");
 }
 
 std::uint32_t StateFolder::previous(const std::string& member, std::uint32_t number,
                                     std::uint32_t prepared) {
+  // Its prepare command may have deleted that folder since.
+  if (const auto chosen = files_.read(prepared_mark(member, number)))
+    return number_after("", *chosen);
   const Strings names = files_.list(member);
   for (const std::uint32_t each : prepared_before(number, names, prepared)) {
     if (std::ranges::count(names, std::to_string(each)) > 0) return each;

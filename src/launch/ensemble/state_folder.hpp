@@ -45,7 +45,7 @@ class StateFolder {
 
   // For an attempt's machines, on any thread. `prepared` is as in the member's history.
   void make_attempt(const std::string& member, std::uint32_t number, std::uint32_t prepared = 0);
-  void mark_prepared(const std::string& member, std::uint32_t number);
+  void mark_prepared(const std::string& member, std::uint32_t number, std::uint32_t previous = 0);
   // The last attempt before `number` that was prepared, and whose folder has not been deleted, or
   // 0.
   std::uint32_t previous(const std::string& member, std::uint32_t number,
