@@ -138,6 +138,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [bad-hosts-in-ensembles](bad-hosts-in-ensembles.md) | Bad hosts in an ensemble |
 | [done-on-proof](done-on-proof.md) | A member is done only on proof |
 | [end-on-proof](end-on-proof.md) | A machine ends only when its output is accounted for |
+| [tracing-members](tracing-members.md) | Tracing a member's processes |
 
 ## Measurements
 
@@ -217,6 +218,9 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [testers-of-later-fixes](checks/testers-of-later-fixes.md) | Testers' trials of the later fixes |
 | [unexplained](checks/unexplained.md) | Membership: what was seen once, or only suspected |
 | [weaker-promises](weaker-promises.md) | Where the manual promises less than it did |
+| [chance-core-and-network](checks/chance-core-and-network.md) | Failures by chance: the core and the network |
+| [chance-launch-and-ensembles](checks/chance-launch-and-ensembles.md) | Failures by chance in the tests of the launcher, ensembles and folders |
+| [stalled-rehearsal](checks/stalled-rehearsal.md) | Two network cases failed in one stall of the host |
 
 ## Bugs
 
@@ -293,6 +297,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [haunted_gate](bugs/haunted_gate.md) | In a reused slot, a report omitted a dead holder's accumulate |
 | [overwritten_store](bugs/overwritten_store.md) | A report omitted a store that the owner had partly overwritten |
 | [paused_repairer](bugs/paused_repairer.md) | A refused `MPIX_Win_repaired` had saved its writes |
+| [put_beside_reports](bugs/put_beside_reports.md) | After a mass death, one strided put made its target unreachable |
 
 ### Window memory and limits
 
@@ -313,6 +318,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [zeroed_shared](bugs/zeroed_shared.md) | A shared window was zeroed under a live rank |
 | [orphan_shared_window](bugs/orphan_shared_window.md) | A shared window that nobody freed kept its memory until the job ended |
 | [respawns_use_up_limit](bugs/respawns_use_up_limit.md) | Under `ulimit -f`, each new rank used up 5 MiB of the limit |
+| [much_attached](bugs/much_attached.md) | Many regions or dynamic windows made a healthy machine unreachable |
 
 ### Checkpoints and spares
 
@@ -357,6 +363,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [joiner_sees_copy](bugs/joiner_sees_copy.md) | A host joined although it saw a copy of the folder |
 | [purged_subfolder](bugs/purged_subfolder.md) | No save was written once the empty `writer-` subfolder had been deleted |
 | [scattered_last_losses](bugs/scattered_last_losses.md) | Three scattered losses during the last writes failed a job |
+| [replaced_checkpoints](bugs/replaced_checkpoints.md) | Syncs succeeded into a folder that had been replaced |
 
 ### Network and membership
 
@@ -427,6 +434,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [no_mem_repeat](bugs/no_mem_repeat.md) | A call that was repeated after `MPI_ERR_NO_MEM` lost or doubled a message |
 | [revoke_without_heap](bugs/revoke_without_heap.md) | Revoking with no memory left hung the rank |
 | [no_mem_small_messages](bugs/no_mem_small_messages.md) | Many small messages ended a rank that had no memory |
+| [many_cancels](bugs/many_cancels.md) | Cancelled sends cost their receiver quadratic time |
 
 ### Collectives and communicators
 
@@ -483,6 +491,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [frozen_arbiter](bugs/frozen_arbiter.md) | A rank that woke with its frozen arbiter overwrote the next holder's record |
 | [polling_guest](bugs/polling_guest.md) | Polling a file did not advance a nonblocking collective read |
 | [reader_left_behind](bugs/reader_left_behind.md) | A holder unlocked before the others had done their parts of a collective read |
+| [rival_iwrites](bugs/rival_iwrites.md) | Nonblocking collective writes under a window's lock spun for ever |
+| [unlock_behind_turns](bugs/unlock_behind_turns.md) | An unlock during a nonblocking collective write slows all its ranks |
 
 ### File locks
 
@@ -512,6 +522,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [sync-flushed-nothing](bugs/sync-flushed-nothing.md) | A sync succeeded and flushed nothing |
 | [unchecked-file-error](bugs/unchecked-file-error.md) | A failed write went unseen by a program that checks no codes |
 | [retried_iwrites](bugs/retried_iwrites.md) | Two failed nonblocking writes were repeated in the wrong places |
+| [death_in_open](bugs/death_in_open.md) | Rank 0's death in `MPI_File_open` was reported as another file |
 
 ### Fortran
 
@@ -554,6 +565,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [python_reduce_raises](bugs/python_reduce_raises.md) | A reduction of Python objects hangs if its operation raises |
 | [python_window_subclass](bugs/python_window_subclass.md) | A subclass of `MPI.Win` that frees in `__del__` was never freed |
 | [python_young_objects](bugs/python_young_objects.md) | Python's requests swallowed signals, and took time for every young object |
+| [python_listener](bugs/python_listener.md) | A worker's `sys.exit(2)` broke a wildcard receive that its own rank would have ended |
 
 ### Starting a job
 
@@ -593,6 +605,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [passing_shortage](bugs/passing_shortage.md) | Both copies stayed in one rack after a brief shortage of memory |
 | [stale_witness](bugs/stale_witness.md) | A restore gave a save that had been replaced |
 | [submitted_from_outside](bugs/submitted_from_outside.md) | A job that a rank submitted from the login node ran one rank |
+| [array_after_loss](bugs/array_after_loss.md) | After a loss, mpiexec did not start in an array's last task |
 
 ### Ending a job
 
@@ -643,6 +656,10 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [signals_to_joiners](bugs/signals_to_joiners.md) | Signals missed the hosts that had joined by themselves |
 | [unheard_resume](bugs/unheard_resume.md) | A host that was cut from mpiexec during Ctrl-Z was not resumed |
 | [wrapped_save_reported](bugs/wrapped_save_reported.md) | A rank that had saved was reported as killed |
+| [component_limit](bugs/component_limit.md) | A heterogeneous job with unequal time limits loses its last save |
+| [pgid_site](bugs/pgid_site.md) | Under proctrack/pgid, Slurm's signals miss the ranks |
+| [resume_restops](bugs/resume_restops.md) | After Slurm had resumed a job, mpiexec stopped it again for good |
+| [stopped_in_vfork](bugs/stopped_in_vfork.md) | A stopped machine was never expelled, if a rank was just starting a command |
 
 ### Input and output
 
@@ -680,6 +697,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [slow_filter](bugs/slow_filter.md) | The output of a filter that outlived its rank was read slowly |
 | [background_rank](bugs/background_rank.md) | Every program failed in MPI_Init, and the status was 0 |
 | [launcher_outer_proc](bugs/launcher_outer_proc.md) | The launcher read other processes' entries in an outer /proc |
+| [slow_look](bugs/slow_look.md) | A filter was killed while the job's reader paused |
 
 ### The `tidelock` command and events
 
@@ -744,6 +762,11 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [raised_limits](bugs/raised_limits.md) | A member's script could not raise ulimit -x |
 | [shared-lifeline-on-old-kernels](bugs/shared-lifeline-on-old-kernels.md) | On kernels before 5.6, a member's end would have killed its machine |
 | [unrecorded-members-called-done](bugs/unrecorded-members-called-done.md) | The last line counted members that could not be recorded |
+| [attempt_without_folder](bugs/attempt_without_folder.md) | An attempt that was cut short early had no folder |
+| [leftover_catches_term](bugs/leftover_catches_term.md) | A leftover's end by an outside SIGTERM passes for its script's doing |
+| [mitgcm_time_suffix](bugs/mitgcm_time_suffix.md) | The MITgcm recipe took a time for a step |
+| [previous_gone](bugs/previous_gone.md) | A member whose folder was deleted could never run again |
+| [usr1_done](bugs/usr1_done.md) | A member that stopped in good order on SIGUSR1 was done |
 
 ### The guide and the ensemble
 
