@@ -1,21 +1,28 @@
-# A worker's `sys.exit(2)` broke a wildcard receive that its own rank would have ended
+# A worker's `sys.exit(2)` breaks a wildcard receive that its own rank would have ended
 
 Found by a tester (a model).
 
 **How it showed.** `recv()` raised after 3 s, although a timer of the same rank was to send after 6 s. It came with 09edd973.
 
-**Cause.** Once all other ranks had left, one of them with a failure, the receive ignored its process's other threads. That kept a failed job from hanging beside an idle pool.
+**Cause.** Once all other ranks have left, one of them with a failure, the receive ignores its process's other threads. That keeps a failed job from hanging beside an idle pool.
 
-**Fix.** It now waits for Python's threads that are not daemons, unless they stand still. They do if each has been blocked on a futex with no timeout from one look to the next, as `/proc` shows, or is in such a receive itself.
+**Fix.** None. A runtime can have either result, but not both: until it wakes, a thread that will send looks like one that never does. MPICH 5.0.2 ends no wait for a finalizing rank, so the listener passes there.
+
+**What failed.** 3cf346ae let the receive wait for Python's threads that are not daemons, until `/proc` showed each blocked on a futex with no timeout. A tester (a model) then found four plain scripts that hung, where they had raised after 3 s:
+
+- an idle `ProcessPoolExecutor`, whose thread waits in `poll`;
+- `asyncio.to_thread(comm.recv)`, whose main thread waits in `epoll`;
+- a thread that runs `while not stop.wait(1)`;
+- a thread that receives from its own rank.
+
+A hang is worse than an early error in a job that has failed anyway, so that change was undone.
 
 | Other way | Why not |
 |---|---|
+| Count more kinds of wait as blocked | The ticker and the timer are in the same timed wait |
 | Wait beside any thread | NumPy's idle threads would hang every failed job whose master uses a wildcard |
-| Wait beside any thread that is not a daemon | It hangs beside an idle `ThreadPoolExecutor`, or while the main thread joins the listener |
-| Count sleeping daemons too | Until it wakes, one that will send looks like that of `tests/python/polls.py`, or a progress bar's, which never do |
+| Wait beside any thread that is not a daemon | It also hangs beside an idle `ThreadPoolExecutor`, or while the main thread joins the listener |
 
-**What no runtime can do.** A sleeping thread may or may not send later. We follow Python, which waits for a thread at its exit unless that is a daemon. So a daemon's late message still loses to the error. A failed job now hangs if a thread that is no daemon loops until the receive has ended.
+**Cost.** Such a script must catch the error, or name its own rank as the source.
 
-**Cost.** None until a rank has exited with a failure.
-
-**Tests.** `python/python_listener`, `test_a_wildcard_hears_its_own_threads_out_after_the_others_have_failed`.
+**Tests.** `python/python_listener` is expected to fail. Its sender begins to count only once the exit is known at its rank, so a slow exit cannot let it pass. `python/python_mute_threads` has the four scripts.

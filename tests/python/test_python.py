@@ -95,16 +95,13 @@ def test_nobody_polls_for_a_script_that_has_exited_with_a_failure(start):
 
 
 @pytest.mark.unsanitized
-@pytest.mark.parametrize("beside", ["pool", "joiner", "listener"])
-def test_a_wildcard_hears_its_own_threads_out_after_the_others_have_failed(start, beside):
-    result = start("listens.py", beside, flags=["-B"], ranks=2).wait(check=False)
-    assert (result.stdout, result.returncode) == ("['late']\n", 2)
-
-
-@pytest.mark.unsanitized
-@pytest.mark.parametrize("init", ["on_import", "later"])
-def test_an_operations_exception_is_raised_where_its_result_was_due(start, init):
-    assert start("raising_op.py", init, ranks=6, machines=2).wait().stdout == "right\n" * 6
+@pytest.mark.parametrize(
+    ("init", "serializer"),
+    [("on_import", "pickle"), ("later", "pickle"), ("on_import", "marshal"), ("later", "json")],
+)
+def test_an_operations_exception_is_raised_where_its_result_was_due(start, init, serializer):
+    result = start("raising_op.py", init, serializer, ranks=6, machines=2).wait()
+    assert result.stdout == "right\n" * 6
 
 
 @pytest.mark.unsanitized

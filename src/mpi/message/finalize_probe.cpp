@@ -106,17 +106,14 @@ std::optional<Rank> FinalizeProbe::finalized_peer(const port::Awaited& awaited, 
   }
   const bool wildcard = awaited.activity == port::Activity::kReceive && awaited.ranks.empty();
   if (!wildcard || comm == nullptr) return std::nullopt;
-  const bool has_other_threads = port::has_other_threads();  // one of them may be the sender
-  must_be_failing |= has_other_threads;
+  must_be_failing |= port::has_other_threads();  // one of them may be the sender
   std::optional<Rank> last;
   for (const Rank rank : comm->peers().members()) {
     if (is_exempt(rank)) continue;
     if (!is_finalized_peer(rank)) return std::nullopt;
     if (!must_be_failing || latest[rank].is_failing) last = rank;
   }
-  if (!last || !has_other_threads || comm->inter()) return last;
-  if (!standstill_) standstill_ = std::make_unique<port::Standstill>();
-  return standstill_->is_reached() ? last : std::nullopt;
+  return last;
 }
 
 bool FinalizeProbe::relieve(Request& request) {

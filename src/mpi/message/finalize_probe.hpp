@@ -6,18 +6,15 @@
 // with nothing before it proves that the rank has nothing more for that call.
 //
 // A correct program may still end some of those waits: it cancels after a test, or another thread
-// sends or cancels. They end only for a rank whose exit status will fail the job anyway. Even then
-// a wildcard waits for the threads of its own script that are still at work.
+// sends or cancels. They end only for a rank whose exit status will fail the job anyway.
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <set>
 
 #include "mpi/message/frames.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/request.hpp"
-#include "mpi/port/standstill.hpp"
 
 namespace tidelock::mpi::message {
 
@@ -68,7 +65,6 @@ class FinalizeProbe {
   std::uint64_t first_inquiry_ = 0;  // earlier ones may have been ahead of this call's messages
   std::uint64_t answers_seen_ = 0;
   std::set<Rank> found_;
-  std::unique_ptr<port::Standstill> standstill_;  // once no other rank can send
   bool has_found_another_ = false;  // at the last look, so the call may now await yet another
 };
 

@@ -31,15 +31,11 @@ bool left_exception = false;
 // Python keeps an uncaught exception there, but not that of sys.exit.
 void look_for_exception() { left_exception = PySys_GetObject("last_value") != nullptr; }
 
-// Null if it raises.
-void* evaluate(const char* expression) {
-  void* builtins = PyDict_GetItemString(PyImport_GetModuleDict(), "builtins");
-  return PyObject_CallMethod(builtins, "eval", "s{}", expression);
-}
-
 // Until then, what is kept there is one that a console or a test runner has caught.
 bool has_script_ended() {
-  void* is_alive = evaluate("__import__('threading').main_thread().is_alive()");
+  void* builtins = PyDict_GetItemString(PyImport_GetModuleDict(), "builtins");
+  void* is_alive = PyObject_CallMethod(builtins, "eval", "s{}",
+                                       "__import__('threading').main_thread().is_alive()");
   const bool has_ended = is_alive == nullptr || PyLong_AsSize_t(is_alive) == 0;
   Py_DecRef(is_alive);
   PyErr_Clear();
@@ -72,21 +68,6 @@ void run(const char* statements) {
 
 void leave_interpreter() {
   if (is_running() && PyGILState_Check() != 0) PyEval_SaveThread();
-}
-
-std::set<pid_t> threads_other_than_daemons() {
-  std::set<pid_t> threads;
-  if (!is_running()) return threads;
-  const Callout callout;
-  const Gil gil;
-  void* ids =
-      evaluate("[t.native_id or 0 for t in __import__('threading').enumerate() if not t.daemon]");
-  for (ssize_t i = 0; ids != nullptr && i < PyList_Size(ids); ++i) {
-    threads.insert(static_cast<pid_t>(PyLong_AsSsize_t(PyList_GetItem(ids, i))));
-  }
-  Py_DecRef(ids);
-  PyErr_Clear();
-  return threads;
 }
 
 void watch_for_exception() {

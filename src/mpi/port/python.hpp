@@ -1,10 +1,6 @@
 // The Python interpreter that this process may hold. The library is linked with none.
 #pragma once
 
-#include <sys/types.h>
-
-#include <set>
-
 namespace tidelock::mpi::port::python {
 
 bool is_running();
@@ -14,8 +10,6 @@ bool is_main_program();
 void run(const char* statements);
 // Gives up the interpreter's lock for good, if this thread has it.
 void leave_interpreter();
-// Other threads may enter the library meanwhile.
-std::set<pid_t> threads_other_than_daemons();
 
 // After this, has_left_exception() tells whether the script has ended with an uncaught one.
 // An MPI error that ends the thread of a pool of mpi4py.futures fails the rank.

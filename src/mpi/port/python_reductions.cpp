@@ -9,12 +9,14 @@ namespace {
 // It runs as a module, since pickle finds a class by its module's name.
 constexpr const char* kModule = "_tidelock_reductions";
 constexpr const char* kGuardReductions = R"(
-import functools, pickle, sys
+import builtins, functools, pickle, sys
+
+# Begins a string that stands for an exception, if the script's serializer cannot carry a Raised.
+MARK = "<an exception in a reduction, passed on by tidelock> "
 
 class Raised:
-    def __init__(self, error):
-        import traceback
-        self.story = traceback.format_exc()
+    def __init__(self, error, story):
+        self.story = story
         # One that cannot travel goes as its nearest base class that can.
         for kind in type(error).__mro__:
             try:
@@ -24,22 +26,61 @@ class Raised:
             except Exception:
                 continue
 
-def combine(op, left, right):
-    if type(left) is Raised:
+def is_raised(value):
+    return type(value) is Raised or type(value) is str and value.startswith(MARK)
+
+def builtin_error(names, story):
+    for name in names.split():
+        try:
+            if issubclass(vars(builtins)[name], Exception):
+                return vars(builtins)[name](story)
+        except (KeyError, TypeError):
+            continue
+    return Exception(story)
+
+def stand_in_for(error):
+    import traceback
+    story = "in a reduction:\n" + traceback.format_exc()
+    names = " ".join(kind.__name__ for kind in type(error).__mro__ if kind.__module__ == "builtins")
+    for value in Raised(error, story), MARK + names + "\n" + story:
+        try:
+            if is_raised(package.MPI.pickle.loads(package.MPI.pickle.dumps(value))):
+                return value
+        except Exception:
+            continue
+    return None
+
+def raise_copy(value):
+    if type(value) is Raised:
+        raise pickle.loads(value.error) from Exception(value.story)
+    names, _, story = value[len(MARK):].partition("\n")
+    raise builtin_error(names, story)
+
+def combine(op, raised_here, left, right):
+    if is_raised(left):
         return left
-    if type(right) is Raised:
+    if is_raised(right):
         return right
     try:
         return op(left, right)
     except Exception as error:
-        return Raised(error)
+        value = stand_in_for(error)
+        if value is None:
+            raise
+        if not raised_here:
+            raised_here.append(error)
+        return value
 
 def guarded(method, default):
     @functools.wraps(method)
     def reduction(self, sendobj, op=default, *others, **named):
-        result = method(self, sendobj, functools.partial(combine, op), *others, **named)
-        if type(result) is Raised:
-            raise pickle.loads(result.error) from Exception("in a reduction:\n" + result.story)
+        raised_here = []
+        step = functools.partial(combine, op, raised_here)
+        result = method(self, sendobj, step, *others, **named)
+        if raised_here:
+            raise raised_here.pop()
+        if is_raised(result):
+            raise_copy(result)
         return result
     return reduction
 

@@ -9,7 +9,19 @@ from mpi4py import MPI
 world = MPI.COMM_WORLD
 if world.rank == 1:
     sys.exit(0 if sys.argv[1:] else 2)
-threading.Timer(6, world.send, ("good", 0)).start()
-print(world.recv())
+has_ended = threading.Event()
+def send_late():
+    if not sys.argv[1:]:
+        try:
+            world.recv(source=1)
+        except MPI.Exception:
+            pass  # the exit is known here, however long it took
+    if not has_ended.wait(25):
+        world.send("good", 0)
+threading.Thread(target=send_late).start()
+try:
+    print(world.recv())
+finally:
+    has_ended.set()
 END
 expect good "$(LD_LIBRARY_PATH=$BIN/../lib job -n 2 "${MPI4PY_PYTHON:?}" -B model.py ${control:+control})"
