@@ -165,7 +165,8 @@ void FolderClaim::take(const Say& say, const Use& use) {
   const std::string token = token_of(plan_, run_.value());
   const std::string draft = "starting-" + token;
   // On a full disk it says nothing, and the job can still restore.
-  write_all(folder_->open_descriptor(draft, O_WRONLY | O_CREAT).get(), describe_owner(plan_));
+  write_all(folder_->open_descriptor(draft, O_WRONLY | O_CREAT).get(),
+            describe_owner(plan_, *folder_));
   held_ = hold_owner_file(*folder_, draft, self_);
   own_file_ = owner_file(job, token);
   folder_->rename(draft, own_file_);

@@ -14,6 +14,7 @@
 #include "engine/engine.hpp"
 #include "launch/link/cipher.hpp"
 #include "launch/link/json.hpp"
+#include "launch/system/mounts.hpp"
 #include "launch/watch/words.hpp"
 #include "protocol/disk/names.hpp"
 #include "protocol/timing.hpp"
@@ -44,6 +45,7 @@ struct Owner {
   std::vector<Address> addresses;  // none if they mean nothing to other hosts
   std::string boot;                // of its first host
   bool locks_for_writing = true;   // jobs of the first releases lock for reading
+  bool shares_locks = false;       // its first host's mount does
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Owner, id, key_tag, expel_after_s, hosts, addresses, boot)
 
@@ -59,6 +61,7 @@ Owner parse_owner(Bytes text) {
   const Json first = Json::parse(lines.empty() ? "" : lines[0]);
   Owner owner = first;
   owner.locks_for_writing = first.value("locks_for_writing", false);
+  owner.shares_locks = first.value("shares_locks", false);
   for (const std::string& line : std::set(lines.begin() + 1, lines.end())) {
     const Json added = Json::parse(line, nullptr, false);
     if (added.is_object()) owner.addresses.push_back(added);
@@ -78,16 +81,31 @@ std::optional<Owner> read_owner(const Plan& plan, engine::Folder& folder, const 
   }
 }
 
-// A lock that is not seen may yet be held on another host, if the file system keeps them apart.
-Sign sign_from_lock(const Owner& owner, const engine::Folder& folder, const std::string& name) try {
+// None if the file system does not say.
+std::optional<bool> is_locked(const Owner& owner, const engine::Folder& folder,
+                              const std::string& name) try {
   // Any user who may read the file can take a read lock.
   flock lock{.l_type = static_cast<short>(owner.locks_for_writing ? F_RDLCK : F_WRLCK)};
   if (fcntl(folder.open_descriptor(name, O_RDONLY).get(), F_OFD_GETLK, &lock) != 0)
-    return Sign::kSilent;
-  if (lock.l_type != F_UNLCK) return Sign::kAlive;
-  return owner.boot == boot_id() ? Sign::kDead : Sign::kSilent;
+    return std::nullopt;
+  return lock.l_type != F_UNLCK;
 } catch (const FileError&) {
-  return Sign::kSilent;
+  return std::nullopt;
+}
+
+// A lock that is not seen may yet be held on another host, if the file system keeps them apart.
+Sign sign_from_lock(const Owner& owner, const engine::Folder& folder, const std::string& name) {
+  const std::optional<bool> locked = is_locked(owner, folder, name);
+  if (!locked) return Sign::kSilent;
+  if (*locked) return Sign::kAlive;
+  return owner.boot == boot_id() ? Sign::kDead : Sign::kSilent;
+}
+
+// Then whoever has the owner's ports is another job, or has another copy of the folder.
+bool is_unlocked_everywhere(const Owner& owner, const engine::Folder& folder,
+                            const std::string& name) {
+  return owner.shares_locks && !is_locked(owner, folder, name).value_or(true) &&
+         shares_locks(mount_of(folder.descriptor()));
 }
 
 // One connection to an engine's port. A suspended engine accepts it, and then says nothing.
@@ -137,14 +155,14 @@ class Knock {
 // A port that this job has is the other's no longer. But a share knows that only of its own. At the
 // rest of its job's ports, a share that waits is as mute as a suspended engine, so the lock
 // decides.
-Sign sign_from_ports(const Owner& owner, const Plan& plan, bool is_locked) {
+Sign sign_from_ports(const Owner& owner, const Plan& plan, bool has_lock) {
   std::set<std::string> own;
   for (const Host& host : plan.hosts) own.insert(to_string(host.address));
   std::vector<Knock> knocks;
   for (const Address address : owner.addresses) {
     const bool is_own = own.contains(to_string(address));
     if (is_own && (!plan.self || to_string(address) == to_string(plan.hosts[0].address))) continue;
-    knocks.emplace_back(address, is_own && !is_locked ? Sign::kDead : Sign::kAlive);
+    knocks.emplace_back(address, is_own && !has_lock ? Sign::kDead : Sign::kAlive);
   }
   for (const Time deadline = read_clock() + kLook; read_clock() < deadline;) {
     std::vector<pollfd> wishes(knocks.size());
@@ -211,7 +229,7 @@ class WriteWatch {
 
 }  // namespace
 
-std::string describe_owner(const Plan& plan) {
+std::string describe_owner(const Plan& plan, const engine::Folder& folder) {
   Owner owner{.id = plan.job_id(),
               .key_tag = Cipher::key_tag(plan.key),
               .expel_after_s = plan.limits.expel_after_s,
@@ -222,6 +240,7 @@ std::string describe_owner(const Plan& plan) {
   }
   Json line = owner;
   line["locks_for_writing"] = true;
+  line["shares_locks"] = shares_locks(mount_of(folder.descriptor()));
   return to_text(line) + "\n";
 }
 
@@ -268,8 +287,9 @@ void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::str
     const std::optional<Owner> owner = read_owner(plan, folder, name);
     if (!owner) return;
     const Sign lock = sign_from_lock(*owner, folder, name);
-    const Sign sign =
+    Sign sign =
         owner->addresses.empty() ? lock : sign_from_ports(*owner, plan, lock == Sign::kAlive);
+    if (sign >= Sign::kFewAlive && is_unlocked_everywhere(*owner, folder, name)) sign = Sign::kDead;
     const Time now = read_clock();
     writes.look([&] { return last_sign(plan, folder, name, number); });
     alive_at = sign == Sign::kAlive ? now : std::max(alive_at, writes.wrote_before);

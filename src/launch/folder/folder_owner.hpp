@@ -20,7 +20,7 @@ inline const std::string& given_path(const Plan& plan) {
 }
 
 // What that file holds.
-std::string describe_owner(const Plan& plan);
+std::string describe_owner(const Plan& plan, const engine::Folder& folder);
 // The line that the plan's last host adds to it, as it joins.
 std::string describe_new_owner(const Plan& plan);
 // Shows that the job lives, for as long as the descriptor is open.
