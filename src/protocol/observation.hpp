@@ -52,6 +52,13 @@ struct TargetSnapshot {
   std::vector<ReportSummary> reports;
 };
 
+// Of a checkpoint's last save. After kMaybe, the folder may have that, an earlier one or none.
+enum class OnDisk : std::uint8_t { kNo, kMaybe, kYes };
+
+inline const char* name_of(OnDisk state) {
+  return state == OnDisk::kYes ? "yes" : state == OnDisk::kMaybe ? "maybe" : "no";
+}
+
 // The number of copies of a checkpoint has changed, other than by saving it. Or something is wrong
 // with the checkpoint folder, and then the name may be empty.
 struct CheckpointEvent {
@@ -60,6 +67,7 @@ struct CheckpointEvent {
   int copies = 0;               // of the segment that has fewest: 2, 1, or 0 once it is lost
   std::string trouble;          // with a file, which it names
   bool left_unwritten = false;  // at the end of the job, which therefore fails
+  OnDisk on_disk{};
 };
 
 // A checkpoint whose list this machine keeps. One machine does so for each.
@@ -70,6 +78,7 @@ struct CheckpointSnapshot {
   Time age{};
   std::size_t segments = 0;
   std::uint64_t bytes = 0;  // of one copy of them all
+  OnDisk on_disk{};
 };
 
 // Totals since the engine started, for its own targets.

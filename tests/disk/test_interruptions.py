@@ -152,6 +152,21 @@ def test_a_job_whose_folder_is_moved_away_fails_its_syncs_and_its_end(folder, tm
     assert result.returncode == 1 and str(folder.path) in result.stderr
 
 
+@pytest.mark.parametrize("news", ["safe on disk", "lost from memory; a restore gives"])
+def test_the_loss_of_a_last_copy_is_told_with_what_the_disk_has(mpi, folder, gate, stuck, news):
+    """Machines 1 and 3 hold each other's second copies."""
+    job = folder.session(env=stuck, ranks=4, machines=4)
+    if news == "safe on disk":
+        # The restore waits until every list says that the save is written.
+        assert job.ask("save:1:a", "sync:a", "restore:a") == ["ok", "ok", "1"]
+    else:
+        hold_up_a_write(job, gate)
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        job.signal(number, [-job.groups[machine] for machine in (1, 3)])
+    job.processes[0].wait_for(news)
+    eventually(lambda: news in Tool(mpi)("status", check=False).stdout)
+
+
 def test_sigterm_ends_the_wait_for_a_silent_job_as_it_ends_a_job(folder):
     folder.run("save:1:a")
     (folder.path / "job-1-0123456789abcdef").touch()

@@ -43,9 +43,13 @@ Json describe(const protocol::TargetSnapshot& target) {
 }
 
 Json describe(const protocol::CheckpointSnapshot& checkpoint) {
-  return {{"name", checkpoint.name},         {"step", checkpoint.step},
-          {"copies", checkpoint.copies},     {"seconds", to_seconds(checkpoint.age)},
-          {"segments", checkpoint.segments}, {"bytes", checkpoint.bytes}};
+  return {{"name", checkpoint.name},
+          {"step", checkpoint.step},
+          {"copies", checkpoint.copies},
+          {"seconds", to_seconds(checkpoint.age)},
+          {"segments", checkpoint.segments},
+          {"bytes", checkpoint.bytes},
+          {"on_disk", name_of(checkpoint.on_disk)}};
 }
 
 }  // namespace

@@ -186,6 +186,7 @@ void EventRecorder::checkpoint_event(const protocol::CheckpointEvent& event) {
                                              : kNames.at(event.copies),
                       self_);
   if (!event.name.empty()) entry.update({{"name", event.name}, {"step", event.step}});
+  if (entry["event"] == kNames[0]) entry["on_disk"] = name_of(event.on_disk);
   if (!event.trouble.empty()) entry["cause"] = event.trouble;
   fresh_.push_back(std::move(entry));
 }

@@ -79,7 +79,7 @@ class JobReader {
     } else if (event.kind == "rank_aborted") {
       add_ranks(history_.aborts, event);
     } else if (event.kind == "checkpoint_lost") {
-      add_loss(event, formatted("checkpoint \"{}\" lost its last copy", event.name));
+      add_loss(event, formatted("checkpoint \"{}\" lost its last copy in memory", event.name));
     } else if (event.kind.starts_with("machine_")) {
       Machine& machine = machines_[{event.host, event.machine}];
       if (!machine.has_gone) take_news_of(machine, event);

@@ -4,6 +4,7 @@
 
 #include "base/format.hpp"
 #include "launch/tool/status.hpp"
+#include "launch/watch/narrator.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch {
@@ -66,7 +67,7 @@ std::string checkpoint_lines(const Json& checkpoints) {
     lines += formatted(
         "  {}: {}\n", to_text(each.at("name")),
         copies == 0
-            ? "lost"
+            ? describe_lost_checkpoint(each.value("on_disk", ""))
             : formatted("step {}, {:.0f} s old, {:.1f} MB, {}", to_text(each.at("step")),
                         each.at("seconds").get<double>(), each.at("bytes").get<double>() / 1e6,
                         copies == 1 ? "one copy" : "two copies"));

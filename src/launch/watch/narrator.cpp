@@ -79,12 +79,12 @@ std::string machine_line(const Group& group) {
 
 std::string checkpoint_line(const Group& group) {
   if (group.checkpoints.empty()) return group.cause;
-  const std::string news = group.event == "checkpoint_folder"
-                               ? "not restored, because " + group.cause
-                           : group.event == "checkpoint_unwritten" ? "not written to disk"
-                           : group.event == "checkpoint_lost"      ? "lost"
-                           : group.event == "checkpoint_at_risk"   ? "down to one copy"
-                                                                   : "on two machines again";
+  const std::string news =
+      group.event == "checkpoint_folder"      ? "not restored, because " + group.cause
+      : group.event == "checkpoint_unwritten" ? "not written to disk"
+      : group.event == "checkpoint_lost"      ? describe_lost_checkpoint(group.cause)
+      : group.event == "checkpoint_at_risk"   ? "down to one copy"
+                                              : "on two machines again";
   return formatted("checkpoint{} {}: {}", group.checkpoints.size() > 1 ? "s" : "",
                    list_names(group.checkpoints), news);
 }
@@ -142,11 +142,17 @@ Group& group_for(std::vector<Group>& groups, const std::string& event, const std
 
 }  // namespace
 
+std::string describe_lost_checkpoint(const std::string& on_disk) {
+  if (on_disk == "yes") return "no longer in memory, but safe on disk";
+  return on_disk == "maybe" ? "lost from memory; a restore gives the save on disk, if there is one"
+                            : "lost";
+}
+
 Strings narrate(const std::vector<Json>& records) {
   std::vector<Group> groups;
   for (const Json& record : records) {
-    Group& group =
-        group_for(groups, record.at("event"), record.value("cause", ""), record.at("host"));
+    Group& group = group_for(groups, record.at("event"),
+                             record.value("cause", record.value("on_disk", "")), record.at("host"));
     if (group.count == 0) group.time = record.at("time");
     add(group, record);
   }

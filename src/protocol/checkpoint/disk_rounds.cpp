@@ -8,6 +8,11 @@ namespace tidelock::protocol::checkpoint {
 
 using Verb = Order::Verb;
 
+OnDisk Registrar::on_disk() const {
+  if (post_.disk == nullptr) return OnDisk::kNo;
+  return list_.save && !is_unwritten() && !post_.disk->gave_up ? OnDisk::kYes : OnDisk::kMaybe;
+}
+
 // Before any record that tells of the change, so that no job ends between the two.
 void Registrar::count_unwritten() {
   if (post_.disk == nullptr || std::exchange(counted_, is_unwritten()) == is_unwritten()) return;

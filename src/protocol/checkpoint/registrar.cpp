@@ -309,7 +309,10 @@ bool Registrar::may_leave() const {
 
 void Registrar::announce(int copies) {
   if (list_.blank() || std::exchange(announced_, copies) == copies) return;
-  post_.host.checkpoint_event({std::string(name_.text()), list_.step, copies});
+  post_.host.checkpoint_event({.name = std::string(name_.text()),
+                               .step = list_.step,
+                               .copies = copies,
+                               .on_disk = on_disk()});
 }
 
 void Registrar::describe(Snapshot& snapshot) const {
@@ -317,6 +320,7 @@ void Registrar::describe(Snapshot& snapshot) const {
   CheckpointSnapshot& entry = snapshot.checkpoints.emplace_back(
       CheckpointSnapshot{std::string(name_.text()), list_.step, list_.surviving(post_),
                          post_.now - list_.saved_at, list_.segments.size()});
+  entry.on_disk = on_disk();
   for (const Segment& segment : list_.segments) entry.bytes += segment.size;
 }
 

@@ -114,6 +114,7 @@ class Registrar : TermState {
   // disk_rounds.cpp
   bool is_unwritten() const { return list_.save && list_.save != written_; }
   bool is_in_memory() const { return !list_.segments.empty() && list_.surviving(post_) > 0; }
+  OnDisk on_disk() const;
   void count_unwritten();
   SaveId awaited_by(StoreId store, const Order& order);
   void set_written(SaveId save);
