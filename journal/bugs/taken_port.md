@@ -8,6 +8,8 @@
 
 **Fix.** Both are tried before the first PMI fence, where a task can still publish its failure.
 
-**Cost, and what is left.** A node that does not share the folder still waits until `--start-timeout`.
+A node that did not share the folder still waited, since it could not tell that from a first node that is late. After the second fence it can: it now looks for the first node's file, and publishes the result.
 
-**Tests.** Case `slurm/taken_port`.
+**Cost.** A third fence in jobs with a checkpoint folder. It was not timed.
+
+**Tests.** Cases `slurm/taken_port` and `srun_surroundings`.

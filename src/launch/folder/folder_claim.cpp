@@ -108,6 +108,13 @@ void begin_folder_claim(const Plan& plan) try {
                             failure != nullptr ? failure->code().message() : error.what()));
 }
 
+void require_begun_claim(const Plan& plan) {
+  if (given_path(plan).empty() || exists_by_now(claimed_path(plan) + "/" + starting_file(plan)))
+    return;
+  throw UserError(
+      formatted("on {}, {}", plan.hosts[plan.self.value()].name, describe_unshared(plan, "")), 1);
+}
+
 void abandon_folder_claim(const Plan& plan) {
   if (given_path(plan).empty()) return;
   std::error_code ignored;  // the file is empty, and harms no later job

@@ -9,10 +9,12 @@
 
 namespace tidelock::launch {
 
-// These three do nothing in a job without such a folder.
+// These four do nothing in a job without such a folder.
 // For the first machine's agent. Throws UserError.
 void begin_folder_claim(const Plan& plan);
-// Undoes that, if the engine was killed before it had taken it.
+// For any machine, between that and the start of the first one's engine. Throws UserError.
+void require_begun_claim(const Plan& plan);
+// Undoes the first, if the engine was killed before it had taken it.
 void abandon_folder_claim(const Plan& plan);
 // For the agent of a host that joins the running job, and is the plan's last. Throws UserError.
 void join_folder_claim(const Plan& plan);

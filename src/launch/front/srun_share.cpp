@@ -63,7 +63,7 @@ int run_share(Plan plan, const Tasks& tasks) {
   }
   const auto status = static_cast<std::uint8_t>(run_launcher(std::move(plan)));
   for (const auto& [rank, task] : tasks) send(task.get(), &status, 1, MSG_NOSIGNAL);
-  return 0;
+  return status;  // a wrapper that waits for any child may take this process for its task
 }
 
 }  // namespace
@@ -73,12 +73,12 @@ int serve_srun_task() {
   const std::optional<pid_t> pid = own_process_behind(STDIN_FILENO);
   if (pmi == nullptr || !pid) throw UserError("--srun-task is for Tidelock's own use");
   close_programs_descriptors(std::stoi(pmi));
-  fork_group({}, [&] {
+  const auto serve = [&] {
     unblock_all_signals();
     block_signals({SIGUSR1, SIGUSR2, SIGPIPE});
     Fd task(checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
     dup2(open_null().get(), STDIN_FILENO);
-    SrunPlan own = agree_on_plan(*pid, begin_folder_claim);
+    SrunPlan own = agree_on_plan(*pid, begin_folder_claim, require_begun_claim);
     if (!own.plan) {
       hand_over(own, task.get());
       return 0;
@@ -88,7 +88,12 @@ int serve_srun_task() {
     gather(tasks, *own.plan, std::exchange(own.listener, {}));
     block_outside_signals();
     return run_share(std::move(*own.plan), tasks);
-  });
+  };
+  if (getppid() != *pid) {
+    setpgid(0, 0);
+    return serve();
+  }
+  fork_group({}, serve);
   return 0;
 }
 

@@ -100,6 +100,13 @@ void hand_out_key(Pmi& pmi, const Key& key) {
   }
 }
 
+bool has_any_failed(const Pmi& pmi) {
+  for (int rank = 0; rank < pmi.size(); ++rank) {
+    if (entry_of(pmi, rank).contains("failed")) return true;
+  }
+  return false;
+}
+
 void read_tasks(const Pmi& pmi, const Json& own, Plan& plan) {
   plan.hosts.clear();
   plan.machine_of.clear();
@@ -124,6 +131,24 @@ void read_tasks(const Pmi& pmi, const Json& own, Plan& plan) {
   plan.programs[0].ranks = pmi.size();
 }
 
+// Collective. Only a node's first task has a `plan`, and it throws if any node's check does.
+void check_on_all_nodes(Pmi& pmi, const std::optional<Plan>& plan, const PlanStep& check) {
+  if (!plan) return pmi.fence();
+  std::exception_ptr failure;
+  try {
+    check(*plan);
+  } catch (const std::exception&) {
+    failure = std::current_exception();
+  }
+  pmi.put(name_of("check", static_cast<int>(plan->self.value())), failure ? "failed" : "passed");
+  pmi.fence();
+  if (failure) std::rethrow_exception(failure);
+  for (int node = 0; node < std::ssize(plan->hosts); ++node) {
+    if (pmi.get(name_of("check", node)) != "passed")
+      throw UserError(formatted("{} could not start", plan->hosts[node].name), 1);
+  }
+}
+
 Plan plan_of_task(const CommandLine& request, pid_t task) {
   Plan plan = make_plan(request);
   plan.stand_ins = plan.reads_stdin = plan.interactive = plan.remote.by_srun = false;
@@ -135,9 +160,9 @@ Plan plan_of_task(const CommandLine& request, pid_t task) {
 
 }  // namespace
 
-SrunPlan agree_on_plan(pid_t task, const std::function<void(const Plan&)>& prepare) {
+SrunPlan agree_on_plan(pid_t task, const PlanStep& prepare, const PlanStep& check) {
   const CommandLine request = read_options();
-  const bool is_first = variable("SLURM_LOCALID") == "0";
+  const bool is_first = mpi::port::is_first_task_of_node();
   Plan plan;
   SrunPlan result;
   Json own{{"name", variable("SLURMD_NODENAME")},
@@ -163,7 +188,12 @@ SrunPlan agree_on_plan(pid_t task, const std::function<void(const Plan&)>& prepa
   if (is_first) own["box"] = box.public_key();
   pmi.put(name_of("task", pmi.rank()), to_text(own));
   pmi.fence();
-  if (pmi.rank() == 0) hand_out_key(pmi, plan.key);
+  if (pmi.rank() == 0) {
+    hand_out_key(pmi, plan.key);
+    // After a failure, some tasks would not come to another fence.
+    pmi.put(name_of("checks", 0),
+            plan.checkpoint_dir.empty() || has_any_failed(pmi) ? "no" : "yes");
+  }
   pmi.fence();
   if (failure) std::rethrow_exception(failure);
   if (is_first) {
@@ -173,6 +203,7 @@ SrunPlan agree_on_plan(pid_t task, const std::function<void(const Plan&)>& prepa
   } else {
     result.meeting_point = pmi.told_to_node();
   }
+  if (pmi.get(name_of("checks", 0)) == "yes") check_on_all_nodes(pmi, result.plan, check);
   pmi.finish();
   return result;
 }

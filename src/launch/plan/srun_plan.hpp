@@ -16,8 +16,11 @@ struct SrunPlan {
   Fd reserved_port;
 };
 
+using PlanStep = std::function<void(const Plan&)>;
+
 // Collective over the step, on behalf of the process `task`. Throws UserError. The first task
-// calls `prepare` with its own draft, at a time when all would hear of a failure.
-SrunPlan agree_on_plan(pid_t task, const std::function<void(const Plan&)>& prepare);
+// calls `prepare` with its own draft, and in a job with a folder each node's first then calls
+// `check` with the plan. All would hear of a failure in either.
+SrunPlan agree_on_plan(pid_t task, const PlanStep& prepare, const PlanStep& check);
 
 }  // namespace tidelock::launch

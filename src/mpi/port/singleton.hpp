@@ -19,7 +19,8 @@ bool start_without_mpiexec();
 
 // Its steps. The socket that run_mpiexec() returns leads to that command's standard input.
 std::string find_mpiexec();
-Fd run_mpiexec(std::vector<std::string> words);
+// A sibling stays among the descendants of this process's parent, where Slurm may look for it.
+Fd run_mpiexec(std::vector<std::string> words, bool as_sibling = false);
 void take_engine(pid_t engine, const char* settings);
 
 // One rank runs `mpiexec --own-engine PID FLOOR`, with a socket as its standard input. The answer

@@ -1,5 +1,6 @@
 #include "mpi/port/srun_task.hpp"
 
+#include <fcntl.h>
 #include <stdio_ext.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -71,7 +72,9 @@ bool was_started_by_rank() { return variable(kStepVariable) == step_name(); }
 
 void join_srun_step() {
   setenv(kStepVariable, step_name().c_str(), 1);
-  Fd socket = run_mpiexec({std::string(kSrunTaskOption)});
+  Fd socket = run_mpiexec({std::string(kSrunTaskOption)}, is_first_task_of_node());
+  if (socket.get() <= STDERR_FILENO)  // the task was started with that one closed
+    socket = Fd(checked(fcntl(socket.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1), "dup"));
   unsetenv("PMI_SIZE");
   std::array<char, 4096> text{};
   if (TEMP_FAILURE_RETRY(recv(socket.get(), text.data(), text.size() - 2, 0)) <= 1) {
