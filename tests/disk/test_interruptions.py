@@ -161,6 +161,7 @@ def test_the_loss_of_a_last_copy_is_told_with_what_the_disk_has(mpi, folder, gat
         assert job.ask("save:1:a", "sync:a", "restore:a") == ["ok", "ok", "1"]
     else:
         hold_up_a_write(job, gate)
+    job.ask("wait")
     for number in (signal.SIGSTOP, signal.SIGKILL):
         job.signal(number, [-job.groups[machine] for machine in (1, 3)])
     job.processes[0].wait_for(news)
