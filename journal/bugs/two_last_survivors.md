@@ -17,4 +17,4 @@
 
 **Cost.** A note grows by up to 320 bytes.
 
-**Tests.** `test_two_last_survivors_make_good_the_losses_that_each_knew_of`, and `unit/outlived_test.cpp`.
+**Tests.** `test_two_last_survivors_make_good_the_losses_that_each_knew_of`, and `unit/outlived_test.cpp`. For what is left, `test_two_last_survivors_cover_losses_on_machines_that_share_a_count` is expected to fail. It shows the merging of the notes, and runs no job.

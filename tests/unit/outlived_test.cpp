@@ -32,6 +32,14 @@ TEST(Outlived, SurvivorsCoverWhatEachKnewAndNoMore) {
   EXPECT_FALSE(covers(both, {{}, only(901)}));
 }
 
+// A known issue, which is run by its name.
+TEST(Outlived, DISABLED_SurvivorsCoverLossesOnMachinesThatShareACount) {
+  constexpr MachineId kTwin = 3 + OutlivedLosses::kShares;
+  const OutlivedLosses both =
+      merged(outlive({{{3, 1}}, kNone}, kNone), outlive({{{kTwin, 1}}, kNone}, kNone));
+  EXPECT_TRUE(covers(both, {{{3, 1}, {kTwin, 1}}, kNone}));
+}
+
 TEST(Outlived, ALossThatOneMachineFoundCountsUntilASurvivorKnewOfIt) {
   const Losses one{{{3, 1}}, kNone};
   const Losses two{{{3, 2}}, kNone};
