@@ -8,6 +8,8 @@
 
 **Fix.** Wherever it checks for its `job-` file, it also finds that by the path, and compares the inodes of the file and the folder. Following the path to the copy was rejected: that may be half made, and machines would change over at different times.
 
-**Cost.** Two more opens and four `fstat` calls at each check, on a disk thread. It was not timed.
+At first, a path that led nowhere failed too. A tester (a model) showed that renaming the starting directory then stopped all writing to `../saves`. Such a job now keeps its folder, as it always did.
 
-**Test.** `test_a_job_whose_folder_is_moved_away_fails_its_syncs_and_its_end`.
+**Cost.** An `access`, two more opens and four `fstat` calls at each check, on a disk thread. It was not timed.
+
+**Test.** `test_a_job_whose_folder_is_replaced_fails_its_syncs_and_its_end` and `test_a_job_keeps_a_folder_to_which_its_path_no_longer_leads`.

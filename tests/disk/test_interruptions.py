@@ -138,18 +138,29 @@ def test_a_sync_fails_once_the_folder_or_its_packs_are_deleted(folder, pattern):
     assert str(folder.path) in job.finish().stderr
 
 
-@pytest.mark.parametrize("successor", ["copy", "link", None])
-def test_a_job_whose_folder_is_moved_away_fails_its_syncs_and_its_end(folder, tmp_path, successor):
+@pytest.mark.parametrize("successor", ["copy", "link"])
+def test_a_job_whose_folder_is_replaced_fails_its_syncs_and_its_end(folder, tmp_path, successor):
     job = folder.session()
     assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
     old = folder.path.rename(tmp_path / "old")
     if successor == "copy":
         shutil.copytree(old, folder.path)
-    elif successor == "link":
+    else:
         folder.path.symlink_to(shutil.copytree(old, tmp_path / "new"))
     assert job.ask("save:2:a", "sync:a", "restore:a") == ["ok", "io", "2"]
     result = job.finish()
     assert result.returncode == 1 and str(folder.path) in result.stderr
+
+
+def test_a_job_keeps_a_folder_to_which_its_path_no_longer_leads(folder, tmp_path):
+    """As when the directory that it was started in is renamed."""
+    job = folder.session()
+    assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
+    moved = folder.path.rename(tmp_path / "moved")
+    assert job.ask("save:2:a", "sync:a") == ["ok", "ok"]
+    assert job.finish().returncode == 0
+    moved.rename(folder.path)
+    assert folder.steps() == {"a": 2}
 
 
 @pytest.mark.parametrize("news", ["safe on disk", "lost from memory; a restore gives"])

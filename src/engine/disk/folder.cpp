@@ -145,7 +145,9 @@ void Folder::require_in_place(const std::string& name) {
     return std::pair(status_of(each.folder_, path_).st_ino,
                      status_of(each.open_descriptor(name, O_RDONLY), path_of(name)).st_ino);
   };
-  if (numbers_in(*this) != numbers_in(Folder(path_))) throw FileError(path_, FileError::kReplaced);
+  const auto own = numbers_in(*this);
+  if (access(path_.c_str(), F_OK) != 0) return;  // a folder on the way may have been renamed
+  if (own != numbers_in(Folder(path_))) throw FileError(path_, FileError::kReplaced);
 }
 
 std::uint64_t Folder::random_number() {

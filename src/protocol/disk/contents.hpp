@@ -19,7 +19,7 @@ struct Contents {
 // Throws FileError if the folder cannot be listed, or is from a later release.
 Contents read_contents(Files& files);
 
-// Throws FileError if the job's own file is gone, or is not where the next job will look. A folder
+// Throws FileError if the job's own file is gone, or another folder has its path. A folder
 // that was emptied or put back from a backup may then have another job with the same number. An
 // empty name asks for nothing.
 void require_owner(Files& files, const std::string& owner_file);

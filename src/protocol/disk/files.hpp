@@ -60,7 +60,7 @@ class Files {
   // Makes the changes to the folder's own names survive a power cut.
   virtual void sync_names() = 0;
 
-  // Throws unless that file is there, and the folder's path still leads to it.
+  // Throws if that file is gone, or the folder's path now leads to another folder.
   virtual void require_in_place(const std::string& name) { open(name); }
 
   virtual std::uint64_t random_number() = 0;
