@@ -7,7 +7,7 @@ slurm 2; "$BIN/mpicc" "$HERE/srun_in_step.c" -o model || exit 2
 at 1 sbatch -Q --no-kill -N2 -n4 -o log --wrap "srun --mpi=pmi2 --no-kill --kill-on-bad-exit=0 --wait=0 ./model $2"
 await_file up || exit 2
 if [[ $2 == cancel ]]; then
-  at 1 scancel 1
+  at 1 scancel --signal=TERM 1.0
 else
   at 1 scontrol suspend 1; sleep 8; at 1 scontrol resume 1
   touch go
