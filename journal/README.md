@@ -221,6 +221,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [chance-core-and-network](checks/chance-core-and-network.md) | Failures by chance: the core and the network |
 | [chance-launch-and-ensembles](checks/chance-launch-and-ensembles.md) | Failures by chance in the tests of the launcher, ensembles and folders |
 | [stalled-rehearsal](checks/stalled-rehearsal.md) | Two network cases failed in one stall of the host |
+| [testers-of-the-third-landing](checks/testers-of-the-third-landing.md) | Testers of the third landing |
 
 ## Bugs
 
@@ -364,6 +365,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [purged_subfolder](bugs/purged_subfolder.md) | No save was written once the empty `writer-` subfolder had been deleted |
 | [scattered_last_losses](bugs/scattered_last_losses.md) | Three scattered losses during the last writes failed a job |
 | [replaced_checkpoints](bugs/replaced_checkpoints.md) | Syncs succeeded into a folder that had been replaced |
+| [dead_owner_lives](bugs/dead_owner_lives.md) | A free folder was refused as in use |
+| [lost_though_on_disk](bugs/lost_though_on_disk.md) | A checkpoint that was on disk was announced as lost |
 
 ### Network and membership
 
@@ -411,6 +414,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [sick_with_bulk](bugs/sick_with_bulk.md) | A sick host's own transfers excused it |
 | [unheard_death](bugs/unheard_death.md) | Only some machines heard of a death |
 | [walled_neighbours](bugs/walled_neighbours.md) | A host among firewalled neighbours was expelled in their place |
+| [bad_uplink](bugs/bad_uplink.md) | A rack's bad uplink got the healthy host with the hot queue expelled |
 
 ### Messages
 
@@ -606,6 +610,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [stale_witness](bugs/stale_witness.md) | A restore gave a save that had been replaced |
 | [submitted_from_outside](bugs/submitted_from_outside.md) | A job that a rank submitted from the login node ran one rank |
 | [array_after_loss](bugs/array_after_loss.md) | After a loss, mpiexec did not start in an array's last task |
+| [share_outside_step](bugs/share_outside_step.md) | Under srun, Slurm did not count Tidelock's processes in the step |
 
 ### Ending a job
 
@@ -660,6 +665,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [pgid_site](bugs/pgid_site.md) | Under proctrack/pgid, Slurm's signals miss the ranks |
 | [resume_restops](bugs/resume_restops.md) | After Slurm had resumed a job, mpiexec stopped it again for good |
 | [stopped_in_vfork](bugs/stopped_in_vfork.md) | A stopped machine was never expelled, if a rank was just starting a command |
+| [resumes_alone](bugs/resumes_alone.md) | A suspended host that is cut off resumes alone |
 
 ### Input and output
 
@@ -680,6 +686,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [packet_input](bugs/packet_input.md) | Input from a socket of records was cut |
 | [slow_piped_input](bugs/slow_piped_input.md) | Piped input was several times slower |
 | [unheard_power_loss](bugs/unheard_power_loss.md) | A host lost power behind a cut, and the status was 0 |
+| [srun_closed_input](bugs/srun_closed_input.md) | Under srun, a task without standard input failed a finished job |
 
 ### What ranks leave running
 

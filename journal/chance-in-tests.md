@@ -139,3 +139,9 @@ Half of the sanitized simulator's time went to recording the stack of each alloc
 `test_the_allocation_gives_hosts_and_counts` waited 60 s for `sbatch` in two whole runs, and looked like chance. Both had a `TMPDIR` longer than `/tmp`.
 Slurm's step daemon died at its start, and the job was queued again. The socket that it makes in its spool folder had a path of 109 characters, and the kernel allows 107.
 The spool is now in each host's private `/run`, and the test passes under that `TMPDIR`. No check changed.
+
+## Delays find more than load does
+
+Two submissions in a row were refused for one test each, the second after a green rehearsal ([first](bugs/overtaken_test_race.md), [second](bugs/attempt_without_folder.md)). Each failed every time once one thread was put off by 100 ms.
+So the next hunt preloaded a library that holds up half of all threads at system calls, for a random time of up to 40 ms and at most a fifth of their time. It wraps sends, writes, syncs, renames, `kill` and `exec`, and the returns from polls and waits. It costs no processor time.
+Together with shared cores and reading, that found two more bugs of the product and about twenty tests that left something to chance: see the records for [the launcher](checks/chance-launch-and-ensembles.md) and [the core](checks/chance-core-and-network.md).

@@ -74,3 +74,22 @@ The host took cores away in the second pair of runs, and a little in the third. 
 | `halo`, 16/1 | 2,876, 750, 2,412 | 2,149, 2,275, 1,961 |
 
 In the one quiet pair, saves with [recorders](recorders.md) cost the ensemble 15% more, and long messages lost 13%. One pair does not settle either.
+
+## At `70796d77`, five runs each
+
+The host took cores away during the runs in italics.
+
+| Workload, ranks/machines | Before | After |
+|---|--:|--:|
+| The ensemble, 16/4 | 311, 307, *70*, *116*, *45* | 303, *98*, 302, *260*, *57* |
+| The same with a folder, and a save every 20 steps | 213, 206, *46*, *107*, *89* | 175, *76*, 165, *135*, *165* |
+| `halo`, 16/4 | 589, 565, *445*, *520*, *325* | 539, *501*, 629, *415*, *558* |
+| `queue-atomic`, 16/4 | 122, 149, *138*, *122*, *91* | 138, *123*, 125, *72*, *128* |
+| `queue-get-put`, 16/4 | 76, 77, *1.9*, *73*, *4.2* | 75, *12*, 77, *3.5*, *71* |
+| `exchange` of 1 MiB, 16/4, in single operations | 87, 82, *69*, *81*, *48* | 83, *19*, 89, *34*, *88* |
+| `allreduce`, 16/4 | 71, 58, *57*, *79*, *51* | 77, *0.09*, 74, *0.10*, *74* |
+| `halo`, 16/1 | 3,137, 2,106, *2,450*, *2,895*, *2,160* | 2,571, *2,018*, 2,569, *962*, *2,483* |
+| `lock-put`, 16/1 | 8,750, 9,289, *9,351*, *6,261*, *4,169* | 8,225, *5,365*, 7,826, *7,043*, *7,698* |
+
+In the two quiet runs of each, the ensemble is at 0.98, and at 0.81 with frequent saves. Single puts within a machine are at 0.89. The other rows overlap.
+`allreduce` nearly stopped in two disturbed runs of the new code and in none of the old. I did not find out whether the code has a part in that.
