@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/memory/privacy.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/port/grants.hpp"
 #include "mpi/rma/queries.hpp"
@@ -58,7 +59,7 @@ void Regions::attach(const void* base, std::int64_t size) {
                 base);
   }
   append({address, size});
-  if (log().is_watched) await_engine();
+  if (log().is_watched && !memory::is_private(base, size)) await_engine();
 }
 
 // Of several regions at one address the empty ones go first, so that no bytes go too early.
