@@ -25,6 +25,8 @@ A tester (a model) showed that `MPI_Win_lock_all` behind three cut hosts took 6.
 **Paused waiters** added up too, to 8.1 s, as the same tester showed. Their machines answered, and told of a stop only after 3 s. An engine now tells a rank's targets as soon as it stops, and such a waiter counts as giving no answer. It loses nothing by that unless the queue has just sat through a fault.
 That costs a record to each machine that the rank has used, at each stop and each resumption, in jobs that have a window's handler.
 
+A tester (a model) found that this also held back a stopped reader in a queue of readers. A later reader then waited 2.3 s with no holder, and the stopped one lost its lock. So a stop now counts only if one of those who sat through the fault wants the lock exclusively.
+
 **Cost.** One comparison for each grant, and one round trip after a reclaim.
 
-**Tests.** `test_faults_in_a_row_hold_no_call_up_for_over_5_s`. `epochs/in_a_row-stop` has the paused waiters.
+**Tests.** `test_faults_in_a_row_hold_no_call_up_for_over_5_s`. `epochs/in_a_row-stop` has the paused waiters, and `epochs/stopped_reader` the readers.

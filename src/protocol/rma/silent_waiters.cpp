@@ -4,15 +4,24 @@
 // unreachable. Those who have sat through one such silence do not sit through another. Each of them
 // is granted only once its machine has answered since then. If the first does not, all are asked at
 // once, and those that answer in time go ahead of the others. A rank that is stopped counts as
-// giving no answer.
+// giving no answer, unless all of them want a shared lock.
 #include "protocol/rma/server.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::protocol {
+namespace {
+
+bool has_delayed_writer(Target& target) {
+  return std::ranges::any_of(target.lock.waiters(), [&](const Epoch& each) {
+    return each.exclusive() && target.hold_up.has_delayed(each);
+  });
+}
+
+}  // namespace
 
 // If not, its machine is asked.
 bool Server::has_answered(const Epoch& waiter, Time since) {
-  if (waiter.from->stopped) return false;
+  if (waiter.from->stopped && has_delayed_writer(*waiter.target)) return false;
   return !waiter.remote || host_.wanted_at(waiter.origin, since) >= since;
 }
 
