@@ -23,8 +23,24 @@ void Aliases::make_round(const std::function<void(void (Server::*)())>& each_ser
     are_found_ = true;
     lock.lock();
   }
+  if (const std::uint64_t asked = looks_asked_; looks_made_ < asked) {
+    lock.unlock();
+    each_server(&Server::look_for_aliases);
+    lock.lock();
+    looks_made_ = std::max(looks_made_, asked);
+  }
   lock.unlock();
   each_server(&Server::retry);
+}
+
+bool Aliases::were_looked_for(std::uint64_t& look) {
+  if (are_found_) return true;
+  const std::lock_guard lock(mutex_);
+  if (look == 0) {
+    look = ++looks_asked_;
+    call_round();
+  }
+  return look <= looks_made_;
 }
 
 bool Aliases::are_found() {

@@ -27,6 +27,9 @@ class Aliases {
   bool are_found();
   // Whether anybody has asked that.
   bool are_wanted() const { return are_wanted_; }
+  // Whether the aliases from before the first call with this `look` are known. If not, they soon
+  // will be. It must start as 0. This makes no window take turns.
+  bool were_looked_for(std::uint64_t& look);
 
   // The window has the turn, or its place in the line, until pass_on(). With the turn, `uses` gets
   // the dates of the others' uses.
@@ -44,6 +47,8 @@ class Aliases {
   bool is_round_due_ = false;
   std::atomic<bool> are_wanted_ = false;
   std::atomic<bool> are_found_ = false;
+  std::uint64_t looks_asked_ = 0;
+  std::uint64_t looks_made_ = 0;
   std::deque<const Target*> line_;  // the first has the turn
   Beginnings uses_;
   const Target* last_user_ = nullptr;  // it knows of all uses but its own

@@ -75,6 +75,7 @@ bool Server::continue_answer(Target& target, Answer& answer) {
     reply(target.rank, answer.origin, wire::Geometry{answer.query.query});
     return true;
   }
+  if (!answer.begun && !knows_aliases(target, answer)) return false;
   if (!std::exchange(answer.begun, true)) {
     answer.is_exposed_elsewhere = target.memory->is_exposed_elsewhere();
     for (const auto& report : boost::adaptors::reverse(target.ledger.reports())) {

@@ -73,6 +73,7 @@ class Server {
     if (!in_line_.empty()) pass_turns_on();
   }
   // For a round of Aliases.
+  void look_for_aliases();
   void watch_for_aliases();
   void mark_aliases();
   void date_unwatched_uses();
@@ -248,6 +249,7 @@ class Server {
 
   // alias_turns.cpp
   bool may_follow_aliases(Epoch& writer);
+  bool knows_aliases(Target& target, Answer& answer);
   bool has_turn(Target& target) { return !target.is_aliased || ask_for_turn(target); }
   bool ask_for_turn(Target& target);
   void pass_turns_on();

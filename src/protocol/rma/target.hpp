@@ -19,6 +19,7 @@ struct Answer {
   wire::Query query;
   std::uint64_t comparison = 0;               // of all digests, which must come first
   std::optional<Digests::Comparison> region;  // or only of one that is to be detached
+  std::uint64_t look = 0;                     // for aliases
   bool begun = false;
   bool is_exposed_elsewhere = false;  // the window, when the answer began
   Share share;

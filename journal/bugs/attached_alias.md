@@ -1,0 +1,16 @@
+# A report missed an alias in a dynamic window
+
+**Found by** a tester (a model).
+
+**How it showed.** Two ranks exposed one shared page, at least one of them by `MPI_Win_attach`. A dead origin's range there had flags 0 in place of `MPIX_RANGE_DIRECT`, so the rollback destroyed a later write through the other window.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A region that was attached during a survey counted as surveyed | A region stays unsurveyed until a survey has begun after it. This came with [the shared surveys](much_attached.md) | `reports/alias_in_survey` |
+| Only a far write made the engine read the other ranks' logs of regions, and not one under `mpix_assert_no_outside_news` | A count that has reports to give of shared memory first has all of the machine's dynamic windows surveyed | `reports/attached_alias` |
+
+The count could have started [the turns](../turns-of-aliases.md) instead. That would have taken the gates from the aliased windows of a job on one machine, for good.
+
+**Cost.** Nothing while a window has no report. With one, a count on shared memory waits for a round of the machine's servers, and a survey of each rank whose regions have changed. That was not timed.
+
+**Still open.** Before the turns begin, an alias that is attached, detached and unmapped between two surveys is never seen. `reports/attached_alias-local-unmapped` is expected to fail.

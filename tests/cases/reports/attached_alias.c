@@ -1,0 +1,101 @@
+// mpiexec -n 6 --machines 2. An origin puts into rank 0's shared page, and dies with no flush. By
+// then rank 1 has stored there, under the lock of a dynamic window of its own. That store must
+// outlast a rollback of the ranges with flags 0.
+//   local     the origin is on rank 0's machine
+//   asserted  it is not, but the window has mpix_assert_no_outside_news
+//   dynamic   rank 0 attaches its page too
+//   unmapped  rank 1 detaches and unmaps the page after its store
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <mpi-ext.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+enum { kTarget, kNeighbour, kLocalOrigin, kFarOrigin, kRepairer, kPage = 4096 };
+static const long kOriginal = 0, kUnflushed = 111, kSaved = 222;
+static char** words;
+
+static int has(const char* word) {
+  for (char** each = words; *each; ++each)
+    if (strcmp(*each, word) == 0) return 1;
+  return 0;
+}
+
+static long* map_common_page(void) {
+  char name[40];
+  int id = getpid();
+  MPI_Bcast(&id, 1, MPI_INT, 0, MPI_COMM_WORLD);
+  snprintf(name, sizeof name, "/attached_alias.%d", id);
+  const int file = shm_open(name, O_RDWR | O_CREAT, 0600);
+  if (ftruncate(file, kPage) != 0) MPI_Abort(MPI_COMM_WORLD, 2);
+  MPI_Barrier(MPI_COMM_WORLD);
+  shm_unlink(name);
+  return mmap(NULL, kPage, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+}
+
+static void store_through_alias(long* page) {
+  MPI_Win alias;
+  MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_SELF, &alias);
+  MPI_Win_attach(alias, page, sizeof *page);
+  while (*(volatile long*)page != kUnflushed) usleep(1000);
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, alias);
+  *page = kSaved;
+  MPI_Win_unlock(0, alias);
+  if (has("unmapped")) MPI_Win_detach(alias, page), munmap(page, kPage);
+}
+
+static int repair(MPI_Win win, MPI_Aint place) {
+  int count = 0, flags = -1;
+  long value = -1;
+  MPI_Aint offset, length;
+  if (MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, win) != MPI_SUCCESS)
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, win);
+  MPIX_Win_reclaim_count(win, kTarget, &count);
+  MPIX_Win_reclaim_ranges(win, kTarget, 0, 1, &offset, &length, &flags);
+  if (flags == 0) MPI_Put(&kOriginal, 1, MPI_LONG, kTarget, offset, 1, MPI_LONG, win);
+  MPIX_Win_repaired(win, kTarget);
+  MPI_Get(&value, 1, MPI_LONG, kTarget, place, 1, MPI_LONG, win);
+  MPI_Win_unlock(kTarget, win);
+  const int ok = count == 1 && value == kSaved;
+  printf("RESULT name=attached_alias ok=%d count=%d flags=%d value=%ld\n", ok, count, flags, value);
+  return ok;
+}
+
+int main(int argc, char** argv) {
+  int rank;
+  MPI_Aint place = 0;
+  MPI_Info info;
+  MPI_Win win;
+  words = argv + 1;
+  const int origin = has("local") && !has("control") ? kLocalOrigin : kFarOrigin;
+  MPI_Init(&argc, &argv);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  long* page = map_common_page();
+  MPI_Info_create(&info);
+  if (has("asserted") && !has("control")) MPI_Info_set(info, "mpix_assert_no_outside_news", "true");
+  if (has("dynamic")) {
+    MPI_Win_create_dynamic(info, MPI_COMM_WORLD, &win);
+    if (rank == kTarget) MPI_Win_attach(win, page, sizeof *page);
+    MPI_Get_address(page, &place);
+    MPI_Bcast(&place, 1, MPI_AINT, kTarget, MPI_COMM_WORLD);
+  } else {
+    MPI_Win_create(page, rank == kTarget ? sizeof *page : 0, 1, info, MPI_COMM_WORLD, &win);
+  }
+  MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == origin) {
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, win);
+    MPI_Put(&kUnflushed, 1, MPI_LONG, kTarget, place, 1, MPI_LONG, win);
+  }
+  if (rank == kNeighbour) store_through_alias(page);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == origin) raise(SIGKILL);
+  const int ok = rank != kRepairer || repair(win, place);
+  MPI_Finalize();
+  return !ok;
+}
