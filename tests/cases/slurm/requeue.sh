@@ -17,7 +17,8 @@ PATH=$BIN:$PATH at 1 sbatch --time=1 --ntasks=4 --output=log "$here/../../../exa
 for _ in $(seq 240); do
   grep -qs ^Answer log && break
   # Slurm would hold a requeued job back for two minutes. It refuses one that starts in the second in which the last one ended.
-  [ -z "$hastened" ] && [ "$(at 1 squeue -h -o %t)" = PD ] && [ -s log ] && at 1 scontrol update JobId=1 StartTime=now+3 && hastened=1
+  # Under a limit of one minute, the second job could get its warning at any moment.
+  [ -z "$hastened" ] && [ "$(at 1 squeue -h -o %t)" = PD ] && [ -s log ] && at 1 scontrol update JobId=1 StartTime=now+3 TimeLimit=10 && hastened=1
   sleep 0.5
 done
 want=$("$BIN/mpiexec" -n 1 "$ensemble" "${model[@]}" 2> /dev/null | grep ^Answer) || exit 2
