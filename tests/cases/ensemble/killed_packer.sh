@@ -10,13 +10,13 @@ await_kill() { until [ -e $WORK/killed ]; do sleep 0.05; done; }
 $WORK/model || exit
 { seq 300000; [ \$TIDELOCK_ATTEMPT != 1 ] || await_kill; } | gzip > history.gz &
 echo \$! > $WORK/packer
-[ -n "${control:-}" ] || { await_kill; sleep 1; }
+[ -n "${control:-}" ] || wait # which gives 0, whatever became of gzip
 END
 chmod +x wrapper
 ensemble --members 1 --slots 1 -- ./wrapper &
 for _ in $(seq 200); do [[ -s packer ]] || sleep 0.05; done
 sleep 1
-kill -9 "$(cat packer)"
+kill -9 "$(cat packer)" || exit 2
 touch killed
 wait
 expect whole "$(gzip -t runs/0/done/history.gz && echo whole)"

@@ -5,12 +5,12 @@
 . "$(dirname "$0")/../lib/common.sh"
 ensemble() { setsid -w timeout -k 5 30 "$BIN/tidelock" ensemble -n 1 "$@" < /dev/null; }
 ensemble --state runs --members 1 -- sh -c \
-  'echo $PPID > engine; exec timeout $0 20 sh -c "echo \$\$ > pid; exec sleep 20"' "${control:+--foreground}" &
+  'echo $PPID > engine; exec timeout $0 100 sh -c "echo \$\$ > pid; exec sleep 100"' "${control:+--foreground}" &
 for _ in {1..200}; do [[ -s runs/0/1/pid ]] || sleep 0.1; done
 model=$(< runs/0/1/pid) && read -r agent < <(ps -o ppid= -p "$(< runs/0/1/engine)") || exit 2
 kill -9 "$agent"
 wait
-sleep 1
+for _ in {1..100}; do [[ ! /proc/$model/cwd -ef runs/0/1 ]] || sleep 0.1; done
 [[ /proc/$model/cwd -ef runs/0/1 ]] && alive=1 || alive=0
 [[ $alive == 0 ]] || kill -9 "$model"
 expect 0 "$alive" "(models that still run)"
