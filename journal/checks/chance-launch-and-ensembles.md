@@ -39,19 +39,42 @@ About ten runs of a test cannot show that it fails less than once in thousands.
 | The harness, by reading | It signalled a job's processes in the order of their numbers, which wrap around. 860 runs in rotated orders showed no failure for that |
 | `launch/agent_orphans`, `signals/wrapped_orphan`, `ensemble/timeout_orphan`, by reading | Up to 10 s after a rank's end they killed whatever had its number, and failed. They now check its folder |
 
-## Put down to the delays or the overload
+## The other failures
 
-These were not changed, and not looked into beyond their output.
+A second fixer (a model) read their logs. All but those of `output/slow_filter` came in the eight minutes of the worst overload. No bound was changed.
+
+| Test | Failures | What the logs show | Bound, and its seconds in CI |
+|---|---|---|---|
+| `slurm/requeue` | 1 | A node's engine was killed from outside, most likely by the harness's second fault above. Slurm leaves a step in a session whose leader has ended, and two other tests ended in that very second. This was not repeated | |
+| `ensemble/background_step` | 2 | Its time limit, with 39 and 48 of 60 members done, and no archive cut short | 120 s, 28 |
+| `launch/next_share-lossy` | 1 | Its time limit. A run beside it passed in 137 s | 140 s, 8.9 |
+| `output/heredoc_helper` | 2 | The job ended as it should, but after 10 and 15 s | 10 s, 2.5 |
+| `output/tty_wrapper-bashrc` | 1 | The job's time limit, in a run that took 23 s in all. One rank's shell had yet to print anything, and the log does not say why | 10 s, 0.3 |
+| `slurm/wall_time` | 1 | The script's own `timeout` struck before the ranks had finished their save | 18 s for each of three jobs, 10.7 for all |
+| `test_finished_members_are_kept_...` | 1 | No hang: the sanitized job still made 660 epochs a second | 60 s |
+| `output/slow_filter` | 2 | All lines came, but after 10 and 15 s | 6 s, 0.7 |
+| `machines/frozen_spare` | 2 | Its time limit. It needs 14 s for the pause and then 8 s of steps, and its passes slowed with the load from 24 to 46 s | 40 s |
+
+These were not looked into beyond their output.
 
 | Test | Failures | Bound, and its seconds in CI |
 |---|---|---|
 | `machines/shrunk_never_saves` | 4 | 40 s, 6.6 |
 | `test_an_engine_keeps_no_thread_descriptor_or_mapping_...` | 4 | 26 s, 7.0 sanitized |
 | `test_the_news_of_a_death_waits_for_no_probe` | 3 | 60 s, 19.7 sanitized. A thin margin |
-| `machines/frozen_spare` | 2 | 40 s. It took 24 s here without delays, mostly in its pause. A thin margin |
-| `output/slow_filter` | 2 | 6 s, 0.7 |
 | `output/slow_reader` | 2 | 160 s, 14.9. It has 256 machines |
-| `ensemble/background_step`, `output/heredoc_helper` | 2 each | |
-| `checkpoints/data_limit`, `launch/next_share-lossy`, `output/tty_wrapper-bashrc`, `slurm/requeue`, `slurm/wall_time`, `test_finished_members_are_kept_...` | 1 each | |
+| `checkpoints/data_limit` | 1 | 60 s |
 
 Another 24 failures came from the set-up: the loader's warnings while the preloaded library was missing, and a build under a running test.
+
+## A second pass
+
+That fixer then made over 2,300 runs with the same delays and no sanitizers, and none failed.
+They were nearly three passes over `ensemble`, `audit`, `churn` and `news`, without the pool of 256 ranks, and five or more runs of most tests that are new or changed since 557bb63b.
+
+| Test | By reading | Change |
+|---|---|---|
+| `slurm/requeue` | Slurm checks time limits every 30 s, and started the second job just after a check. With its controller stopped for 3 s, the check came just after the start instead. A model that began 2 s late was then stopped again, and the case failed | The second job gets a longer limit. The same trial then passed |
+| `ensemble/killed_packer` | It could have held if gzip took 1 s to die, or if the kill missed | The script waits for gzip, and a missed kill ends the case |
+| `ensemble/timeout_orphan` | The model had 1 s to die | It has 10 s, and would otherwise live for 100 s |
+| `epochs/repair_unheard` | Its cut misses if the repairer is 0.15 s late | None. With a forced delay the call fails, so the plain case holds without showing anything, and `during` still fails as expected |
