@@ -6,8 +6,7 @@
 
 **Cause.** That plugin takes the descendants of `slurmstepd` for the step, and a node's launcher was an orphan.
 
-**Fix.** The node's first task starts it as a sibling, with `CLONE_PARENT`. As the task's child it would have hung a program that waits for all its children, and left the step at that rank's death.
+**Tried, and undone** (`1c081b0f`). The node's first task started it as a sibling, with `CLONE_PARENT`, and both forms held. But Slurm then killed the launcher once all the node's tasks were dead. A tester (a model) found that with one task to a node, a single death lost the machine and the respawn. That takes less than the old bug does.
+As the task's child, it would hang a program that waits for all its children, and leave the step at that rank's death. Nobody tried `proctrack/cgroup`.
 
-**Cost, and what is left.** Slurm now kills the launcher once all the node's tasks are dead, as it does with cgroups. Behind a wrapper, the launcher is that wrapper's child, and an orphan once it ends. `proctrack/pgid` never counts it. Neither that plugin nor cgroups were tried.
-
-**Test.** Case `slurm/srun_in_step`.
+**Tests.** Both forms of `slurm/srun_in_step` are expected to fail. `slurm/srun_lone_task` shows what the attempt broke.

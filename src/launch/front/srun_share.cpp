@@ -63,7 +63,7 @@ int run_share(Plan plan, const Tasks& tasks) {
   }
   const auto status = static_cast<std::uint8_t>(run_launcher(std::move(plan)));
   for (const auto& [rank, task] : tasks) send(task.get(), &status, 1, MSG_NOSIGNAL);
-  return status;  // a wrapper that waits for any child may take this process for its task
+  return 0;
 }
 
 }  // namespace
@@ -73,7 +73,7 @@ int serve_srun_task() {
   const std::optional<pid_t> pid = own_process_behind(STDIN_FILENO);
   if (pmi == nullptr || !pid) throw UserError("--srun-task is for Tidelock's own use");
   close_programs_descriptors(std::stoi(pmi));
-  const auto serve = [&] {
+  fork_group({}, [&] {
     unblock_all_signals();
     block_signals({SIGUSR1, SIGUSR2, SIGPIPE});
     Fd task(checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
@@ -88,12 +88,7 @@ int serve_srun_task() {
     gather(tasks, *own.plan, std::exchange(own.listener, {}));
     block_outside_signals();
     return run_share(std::move(*own.plan), tasks);
-  };
-  if (getppid() != *pid) {
-    setpgid(0, 0);
-    return serve();
-  }
-  fork_group({}, serve);
+  });
   return 0;
 }
 

@@ -5,8 +5,7 @@
 
 namespace tidelock::launch {
 
-// For the node's first task it runs a launcher, as with --self. As the task's own child, it leaves
-// its work to an orphan and returns at once.
+// Returns at once. The node's first task leaves a launcher running, as with --self.
 int serve_srun_task();
 // What a task becomes when its program has ended with `status`.
 int stay_for_srun_job(const std::string& status);

@@ -162,7 +162,7 @@ Plan plan_of_task(const CommandLine& request, pid_t task) {
 
 SrunPlan agree_on_plan(pid_t task, const PlanStep& prepare, const PlanStep& check) {
   const CommandLine request = read_options();
-  const bool is_first = mpi::port::is_first_task_of_node();
+  const bool is_first = variable("SLURM_LOCALID") == "0";
   Plan plan;
   SrunPlan result;
   Json own{{"name", variable("SLURMD_NODENAME")},

@@ -2,14 +2,12 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
-#include <sched.h>
 #include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <array>
-#include <csignal>
 #include <cstring>
 #include <filesystem>
 
@@ -72,45 +70,6 @@ void take_offer(const Fd& socket) {
   take_engine(offer.engine_pid, settings.data());
 }
 
-struct Start {
-  char* const* arguments = nullptr;
-  int input = -1;
-  int error = 0;
-};
-
-// It exits at once and leaves the engine behind, so the program has no child it did not start.
-void start_child(Start& start) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, start.input, STDIN_FILENO);
-  pid_t child = 0;
-  start.error =
-      posix_spawn(&child, start.arguments[0], &actions, nullptr, start.arguments, environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (start.error == 0) TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));
-}
-
-// False if this process can have none, as the first of a PID namespace.
-bool start_sibling(Start& start) {
-  const auto body = [](void* given) {
-    Start& own = *static_cast<Start*>(given);
-    dup2(own.input, STDIN_FILENO);
-    execv(own.arguments[0], own.arguments);
-    own.error = errno;
-    return EXIT_FAILURE;
-  };
-  std::vector<std::max_align_t> stack(8192);
-  // It shares this memory until its exec, so it must run none of the program's handlers.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  const int sibling = clone(body, stack.data() + stack.size(),
-                            CLONE_PARENT | CLONE_VM | CLONE_VFORK | SIGCHLD, &start);
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return sibling > 0;
-}
-
 }  // namespace
 
 std::string find_mpiexec() {
@@ -119,7 +78,7 @@ std::string find_mpiexec() {
   return fs::canonical(library.dli_fname).parent_path().parent_path() / "bin" / "mpiexec";
 }
 
-Fd run_mpiexec(std::vector<std::string> words, bool as_sibling) {
+Fd run_mpiexec(std::vector<std::string> words) {
   std::array<int, 2> ends{};
   checked(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
   Fd own_end(ends[0]);
@@ -127,10 +86,17 @@ Fd run_mpiexec(std::vector<std::string> words, bool as_sibling) {
   words.insert(words.begin(), find_mpiexec());
   std::vector<char*> arguments(words.size() + 1);
   for (std::size_t i = 0; i < words.size(); ++i) arguments[i] = words[i].data();
-  Start start{arguments.data(), its_end.get()};
-  if (!as_sibling || !start_sibling(start)) start_child(start);
-  if (start.error != 0)
-    throw std::system_error(start.error, std::generic_category(), "cannot run " + words[0]);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, its_end.get(), STDIN_FILENO);
+  pid_t child = 0;
+  const int error =
+      posix_spawn(&child, words[0].c_str(), &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot run " + words[0]);
+  // It exits at once and leaves the engine behind, so the program has no child it did not start.
+  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
+  }
   return own_end;
 }
 

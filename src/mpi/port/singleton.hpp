@@ -19,8 +19,7 @@ bool start_without_mpiexec();
 
 // Its steps. The socket that run_mpiexec() returns leads to that command's standard input.
 std::string find_mpiexec();
-// A sibling stays among the descendants of this process's parent, where Slurm may look for it.
-Fd run_mpiexec(std::vector<std::string> words, bool as_sibling = false);
+Fd run_mpiexec(std::vector<std::string> words);
 void take_engine(pid_t engine, const char* settings);
 
 // One rank runs `mpiexec --own-engine PID FLOOR`, with a socket as its standard input. The answer

@@ -72,7 +72,7 @@ bool was_started_by_rank() { return variable(kStepVariable) == step_name(); }
 
 void join_srun_step() {
   setenv(kStepVariable, step_name().c_str(), 1);
-  Fd socket = run_mpiexec({std::string(kSrunTaskOption)}, is_first_task_of_node());
+  Fd socket = run_mpiexec({std::string(kSrunTaskOption)});
   if (socket.get() <= STDERR_FILENO)  // the task was started with that one closed
     socket = Fd(checked(fcntl(socket.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1), "dup"));
   unsetenv("PMI_SIZE");

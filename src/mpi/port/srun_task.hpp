@@ -27,9 +27,6 @@ inline bool was_submitted_by_rank() {
   return !job.empty() && !step.empty() && !step.starts_with(job + ".");
 }
 
-// That task's mpiexec becomes the node's launcher.
-inline bool is_first_task_of_node() { return variable("SLURM_LOCALID") == "0"; }
-
 // Waits for the other tasks, and leaves this process with the environment that mpiexec would have
 // given it. Throws std::runtime_error.
 void join_srun_step();
