@@ -320,6 +320,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [orphan_shared_window](bugs/orphan_shared_window.md) | A shared window that nobody freed kept its memory until the job ended |
 | [respawns_use_up_limit](bugs/respawns_use_up_limit.md) | Under `ulimit -f`, each new rank used up 5 MiB of the limit |
 | [much_attached](bugs/much_attached.md) | Many regions or dynamic windows made a healthy machine unreachable |
+| [attached_alias](bugs/attached_alias.md) | A report missed an alias in a dynamic window |
+| [private_attach](bugs/private_attach.md) | Attaching private memory became 250 times slower |
 
 ### Checkpoints and spares
 
@@ -497,6 +499,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [reader_left_behind](bugs/reader_left_behind.md) | A holder unlocked before the others had done their parts of a collective read |
 | [rival_iwrites](bugs/rival_iwrites.md) | Nonblocking collective writes under a window's lock spun for ever |
 | [unlock_behind_turns](bugs/unlock_behind_turns.md) | An unlock during a nonblocking collective write slows all its ranks |
+| [moved_folder_gone](bugs/moved_folder_gone.md) | A moved file is refused once its old folder is gone |
 
 ### File locks
 

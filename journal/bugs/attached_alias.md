@@ -13,7 +13,7 @@ The count could have started [the turns](../turns-of-aliases.md) instead. That w
 
 **Cost.** Nothing while a window has no report. With one, a count on shared memory waits for a round of the machine's servers, and a survey of each rank whose regions have changed. That was not timed.
 
-**Still open.** Before the turns begin, an alias that is attached, detached and unmapped between two surveys is never seen. `reports/attached_alias-local-unmapped` is expected to fail.
+**A second form.** Before the turns began, an alias that was attached, detached and unmapped between two surveys was never seen (`reports/attached_alias-local-unmapped`). So every attachment now waits for the engine unless it is [known to be private](private_attach.md), from the start of the job.
 
-One fix was built: every attachment waits for the engine unless it is [known to be private](private_attach.md), from the start of the job. The case then held, in one run. But with no fault or alias, a job that attaches 100,000 pieces of shared memory took 8.1 s in place of 0.2 s, and a private attachment 12 µs in place of 1.6 µs. So it was not kept.
-The next step would be to keep the descriptor for `PROCMAP_QUERY` open, and to write the mapping's file and offset in the log of regions. Nobody would then wait.
+That is dear. In single runs, 100,000 pieces of shared memory took 8.1 s to attach in place of 0.2 s, and a private attachment 12 µs in place of 1.6 µs. Before Linux 6.11, memory from `malloc` costs as much as shared memory.
+The way to win that back is to keep the descriptor for `PROCMAP_QUERY` open, and to write the mapping's file and offset in the log of regions. Nobody would then wait.

@@ -24,8 +24,6 @@ struct RegionLog {
   alignas(kCacheLine) std::atomic<std::uint64_t> surveyed;
   std::atomic<std::int64_t> disk_begin;
   std::atomic<std::int64_t> disk_end;
-  // The engine must see each shared region before it is used. It sets this and then reads the log.
-  std::atomic<bool> is_watched;
   alignas(kCacheLine) std::array<Change, kChanges> changes;  // a ring
 };
 

@@ -76,11 +76,6 @@ void DynamicMemory::survey(bool is_needed) {
 
 void DynamicMemory::look_for_aliases() { survey(true); }
 
-void DynamicMemory::watch_for_aliases() {
-  log().is_watched = true;
-  look_for_aliases();
-}
-
 bool DynamicMemory::may_stall() {
   survey(false);
   return files().meet(0, UINT64_MAX);

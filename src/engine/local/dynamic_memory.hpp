@@ -20,7 +20,6 @@ class DynamicMemory final : public ProcessMemory {
   bool may_stall() override;
   bool may_have_aliases() override;
   void look_for_aliases() override;
-  void watch_for_aliases() override;
 
  private:
   Result load_unmapped(std::span<const Run> runs, std::byte* packed) override;

@@ -59,7 +59,8 @@ void Regions::attach(const void* base, std::int64_t size) {
                 base);
   }
   append({address, size});
-  if (log().is_watched && !memory::is_private(base, size)) await_engine();
+  // The engine must see each shared region before it is used.
+  if (!memory::is_private(base, size)) await_engine();
 }
 
 // Of several regions at one address the empty ones go first, so that no bytes go too early.

@@ -30,12 +30,6 @@ bool Server::knows_aliases(Target& target, Answer& answer) {
   return false;
 }
 
-void Server::watch_for_aliases() {
-  for (auto& [key, target] : targets_) {
-    if (!target.lost) target.memory->watch_for_aliases();
-  }
-}
-
 void Server::mark_aliases() {
   for (auto& [key, target] : targets_) {
     if (target.is_aliased || !target.memory->is_exposed_elsewhere()) continue;
@@ -57,7 +51,7 @@ void Server::date_unwatched_uses() {
 bool Server::must_take_turns(Rank rank, ContextId window) {
   Target* target = find_target(rank, window);
   if (target == nullptr || !host_.aliases().are_wanted()) return false;
-  target->memory->watch_for_aliases();
+  target->memory->look_for_aliases();
   return target->memory->is_exposed_elsewhere();
 }
 

@@ -17,7 +17,7 @@ void Aliases::make_round(const std::function<void(void (Server::*)())>& each_ser
   is_round_due_ = false;
   if (are_wanted_ && !are_found_) {
     lock.unlock();
-    each_server(&Server::watch_for_aliases);
+    each_server(&Server::look_for_aliases);
     each_server(&Server::mark_aliases);
     each_server(&Server::date_unwatched_uses);
     are_found_ = true;

@@ -50,8 +50,6 @@ class Memory {
   virtual bool may_have_aliases() { return false; }
   // They are all known once every window has had this call.
   virtual void look_for_aliases() {}
-  // The same, and its owner then adds no bytes to it without waiting for the engine.
-  virtual void watch_for_aliases() {}
 
   // Whether these bytes are known to be zeros that take no memory, as they would once read.
   virtual bool is_hole(std::int64_t /*offset*/, std::int64_t /*length*/) const { return false; }

@@ -74,7 +74,6 @@ class Server {
   }
   // For a round of Aliases.
   void look_for_aliases();
-  void watch_for_aliases();
   void mark_aliases();
   void date_unwatched_uses();
   // Follows each change of a window's bytes. If so, every server needs mark_aliases().
