@@ -23,6 +23,10 @@ The simulator passed 20,000 fresh seeds on that commit: 5,000 each of the defaul
 
 They found three restaged tests slightly weaker. The one of a pack over the file limit no longer covers a pack that is too large only by its sum, `not_resumed_to_save` no longer has ranks without MPI, and `a_step_that_slurm_ends` no longer has a running agent.
 
+## For 25 minutes, on the later fixes at `1f2bb478`
+
+One found three regressions, all from [one change under srun](../bugs/share_outside_step.md), which was undone. The other found none in reports, files, messages and Python.
+
 ## Leads that nobody followed
 
 - The checker of checkpoints reported one disagreement. The two ranks that had succeeded were cut off just afterwards.
@@ -34,3 +38,4 @@ They found three restaged tests slightly weaker. The one of a pack over the file
 - An engine grew by 1.1 KB for each respawn, where the manual says 0.8.
 - `tidelock jobs` and `tidelock status` print escape characters, apparently from the program's name. A FIFO that anybody can write is accepted as a key file.
 - The deleted folder of an attempt whose prepare command failed comes back empty.
+- A done member starts again if archiving takes its link and its `.finished-` file, and leaves its empty `.prepared-` file.
