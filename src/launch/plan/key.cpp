@@ -13,10 +13,12 @@ namespace {
 
 using SealedKey = std::array<unsigned char, sizeof(Key) + crypto_box_SEALBYTES>;
 
+// A pipe without a name has the mode 0600.
 void require_private(const std::string& path) {
   struct stat about {};
-  if (stat(path.c_str(), &about) != 0 || !S_ISREG(about.st_mode)) return;
-  if ((about.st_mode & (S_IRWXG | S_IRWXO)) == 0) return;
+  if (stat(path.c_str(), &about) != 0) return;
+  const bool holds_key = S_ISREG(about.st_mode) || S_ISFIFO(about.st_mode);
+  if (!holds_key || (about.st_mode & (S_IRWXG | S_IRWXO)) == 0) return;
   throw UserError(
       formatted("other users have access to the key file {0}, and could control the job with it; "
                 "make a new one with: rm {0}; (umask 077; head -c 32 /dev/urandom > {0})",
