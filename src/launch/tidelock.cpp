@@ -10,6 +10,7 @@
 #include "launch/tool/add.hpp"
 #include "launch/tool/checkpoints.hpp"
 #include "launch/tool/status.hpp"
+#include "launch/watch/printable.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch {
@@ -45,7 +46,7 @@ void list_jobs(bool as_json) {
     for (const Host& host : note.hosts) names.push_back(host.name);
     jobs.push_back(
         {{"job", note.id}, {"ranks", note.ranks}, {"program", note.program}, {"machines", names}});
-    table += formatted("{:<14}{:>7}  {:<22}  {}\n", note.id, note.ranks, note.program,
+    table += formatted("{:<14}{:>7}  {:<22}  {}\n", note.id, note.ranks, printable(note.program),
                        list_names(names));
   }
   fmt::print("{}", as_json ? to_text(jobs, 2) + "\n" : table);

@@ -222,3 +222,14 @@ def test_a_recorded_request_gets_no_answer_when_replayed(job, tool):
     with socket.create_connection(("127.0.0.1", port), timeout=60) as replay:
         replay.sendall(recording)
         assert len(replay.makefile("rb").read()) <= GREETING_AND_PROOF
+
+
+def test_control_characters_in_the_name_of_a_program_are_spelled_out(mpi, go, tool, tmp_path):
+    program = tmp_path / "model\x1b[2J"
+    program.symlink_to(mpi.program(SUBJECT))
+    job = mpi.spawn(mpi.build / "bin/mpiexec", "-n", 4, program, "contend", go)
+    ready(job, 3)
+    for command in ("jobs", "status"):
+        shown = tool(command).stdout
+        assert "model\\x1b[2J" in shown and "\x1b" not in shown
+    assert tool.json("jobs")[0]["program"] == str(program)

@@ -8,6 +8,7 @@
 #include "engine/disk/folder.hpp"
 #include "launch/link/json.hpp"
 #include "launch/system/user_error.hpp"
+#include "launch/watch/printable.hpp"
 #include "protocol/disk/contents.hpp"
 
 namespace tidelock::launch {
@@ -64,7 +65,7 @@ std::string as_table(const Json& checkpoints) {
   for (const Json& each : checkpoints) {
     const auto time = each.at("written").get<std::time_t>();
     std::tm local{};
-    table += formatted(kRow, to_text(each.at("name")), each.at("step").dump(),
+    table += formatted(kRow, printable(to_text(each.at("name"))), each.at("step").dump(),
                        each.at("ranks").dump(), each.at("bytes").dump(),
                        localtime_r(&time, &local) != nullptr ? formatted("{:%F %T}", local) : "",
                        each.at("whole") ? "whole" : "damaged");

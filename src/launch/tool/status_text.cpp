@@ -5,6 +5,7 @@
 #include "base/format.hpp"
 #include "launch/tool/status.hpp"
 #include "launch/watch/narrator.hpp"
+#include "launch/watch/printable.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch {
@@ -12,7 +13,7 @@ namespace {
 
 constexpr std::size_t kMostListed = 5;
 
-std::string text(const Json& value) { return value; }
+std::string text(const Json& value) { return printable(value); }
 
 std::string health_lines(const Json& machines) {
   std::string lines;
@@ -65,7 +66,7 @@ std::string checkpoint_lines(const Json& checkpoints) {
   for (const Json& each : checkpoints) {
     const int copies = each.at("copies");
     lines += formatted(
-        "  {}: {}\n", to_text(each.at("name")),
+        "  {}: {}\n", printable(to_text(each.at("name"))),
         copies == 0
             ? describe_lost_checkpoint(each.value("on_disk", ""))
             : formatted("step {}, {:.0f} s old, {:.1f} MB, {}", to_text(each.at("step")),
