@@ -152,6 +152,39 @@ def test_a_job_whose_folder_is_replaced_fails_its_syncs_and_its_end(folder, tmp_
     assert result.returncode == 1 and str(folder.path) in result.stderr
 
 
+@pytest.mark.parametrize(
+    "change, status",
+    [
+        ("older", 1),
+        ("empty", 1),
+        ("overwritten", 1),
+        ("purged", 1),
+        ("copied", 0),
+        ("deleted", 0),
+        ("emptied", 0),
+        ("dropped", 0),
+    ],
+)
+def test_a_job_fails_if_its_folder_loses_a_save_that_was_written(folder, tmp_path, change, status):
+    job = folder.session()
+    assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
+    backup = shutil.copytree(folder.path, tmp_path / "backup")
+    assert job.ask("save:2:a", "drop:a" if change == "dropped" else "sync:a") == ["ok", "ok"]
+    if change in ("older", "empty", "copied", "dropped"):
+        old = folder.path.rename(tmp_path / "old")
+        folder.path.mkdir()
+    if change in ("older", "overwritten", "copied", "dropped"):
+        shutil.copytree(old if change == "copied" else backup, folder.path, dirs_exist_ok=True)
+    if change == "deleted":
+        shutil.rmtree(folder.path)
+    for pattern in {"purged": ["pack-*"], "emptied": ["pack-*", "catalog-*"]}.get(change, []):
+        for path in folder.path.glob(pattern):
+            path.unlink()
+    result = job.finish()
+    assert result.returncode == status
+    assert ("no longer has the last save" in result.stderr) == (status == 1)
+
+
 def test_a_job_keeps_a_folder_to_which_its_path_no_longer_leads(folder, tmp_path):
     """As when the directory that it was started in is renamed."""
     job = folder.session()

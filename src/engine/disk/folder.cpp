@@ -92,6 +92,8 @@ Fd Folder::open_descriptor(const std::string& name, int flags) const {
                    [&] { return openat(folder_.get(), name.c_str(), flags | O_CLOEXEC, 0666); }));
 }
 
+std::uint64_t Folder::inode() const { return status_of(folder_, path_).st_ino; }
+
 std::unique_ptr<Files::Output> Folder::create(const std::string& name) {
   return std::make_unique<FileOutput>(open_descriptor(name, O_WRONLY | O_CREAT | O_EXCL),
                                       path_of(name));
@@ -142,7 +144,7 @@ void Folder::sync_names() {
 // these two numbers, but hardly both.
 void Folder::require_in_place(const std::string& name) {
   const auto numbers_in = [&](const Folder& each) {
-    return std::pair(status_of(each.folder_, path_).st_ino,
+    return std::pair(each.inode(),
                      status_of(each.open_descriptor(name, O_RDONLY), path_of(name)).st_ino);
   };
   const auto own = numbers_in(*this);

@@ -24,6 +24,7 @@ class Folder final : public protocol::disk::Files {
   std::int64_t seconds_since_1970() const override;
 
   int descriptor() const { return folder_.get(); }
+  std::uint64_t inode() const;
   Fd open_descriptor(const std::string& name, int flags) const;
 
  private:

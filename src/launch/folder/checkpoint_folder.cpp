@@ -4,6 +4,7 @@
 
 #include "base/format.hpp"
 #include "engine/disk/disk_threads.hpp"
+#include "launch/system/patience.hpp"
 #include "protocol/disk/catalog_writer.hpp"
 
 namespace tidelock::launch {
@@ -11,6 +12,9 @@ namespace {
 
 namespace disk = protocol::disk;
 using disk::FileError;
+
+// With FolderClaim::release(), less than an agent gives its engine once the job is over.
+constexpr Time kLastLook = 2s;
 
 void open_catalog(const Say& say, engine::Folder& folder, std::uint32_t job) {
   disk::CatalogWriter writer(folder, {job, 0});
@@ -45,7 +49,18 @@ protocol::checkpoint::Disk& CheckpointFolder::start_disk() {
       if (leads->exchange(false)) claim.show_life();
     }
   }).detach();
-  return *disk;
+  return *(disk_ = disk);
+}
+
+bool CheckpointFolder::has_lost_saves() const {
+  return is_true_within(kLastLook, [&own = claim_.folder(), &disk = *disk_] {
+    const std::lock_guard lock(disk.catalog_mutex);
+    if (disk.catalogued.by_name.empty()) return false;
+    engine::Folder found(own.path_of(""));
+    // A program may delete its checkpoints when it is done.
+    if (found.inode() == own.inode() && read_contents(found).is_new()) return false;
+    return disk.catalogued.is_lacking_in(found);
+  });
 }
 
 }  // namespace tidelock::launch

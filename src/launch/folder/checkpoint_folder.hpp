@@ -15,6 +15,8 @@ class CheckpointFolder {
   protocol::checkpoint::Disk& start_disk();
   // For the first live machine of a majority, at each tick.
   void show_life() { *leads_ = true; }
+  // At the job's end: whether its path leads to a folder that lacks a save which was written.
+  bool has_lost_saves() const;
   FolderClaim& claim() { return claim_; }
   void release() { claim_.release(); }
 
@@ -22,6 +24,7 @@ class CheckpointFolder {
   const MachineId self_;
   const std::size_t slots_;
   FolderClaim& claim_;  // lasts as long as the process, since a thread may be stuck in it
+  protocol::checkpoint::Disk* disk_ = nullptr;
   std::shared_ptr<std::atomic<bool>> leads_ = std::make_shared<std::atomic<bool>>();
 };
 

@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include <filesystem>
-#include <future>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -13,6 +12,7 @@
 #include "engine/net/proof.hpp"
 #include "launch/ensemble/state_folder.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/patience.hpp"
 #include "launch/system/user_error.hpp"
 #include "protocol/disk/names.hpp"
 
@@ -235,15 +235,12 @@ std::uint32_t FolderClaim::hold() {
 // If it fails, a rival that reaches no host takes the folder, which spoils nothing.
 void FolderClaim::show_life() const { futimens(held_.get(), nullptr); }
 
+// If it fails, the next job finds out for itself that this one has ended.
 void FolderClaim::release() {
-  std::packaged_task<void()> remove([folder = folder_, name = own_file_] { folder->remove(name); });
-  const std::future<void> removed = remove.get_future();
-  try {
-    std::thread(std::move(remove)).detach();
-  } catch (const std::system_error&) {
-    return;  // the next job then finds out for itself that this one has ended
-  }
-  removed.wait_for(1s);
+  is_true_within(1s, [folder = folder_, name = own_file_] {
+    folder->remove(name);
+    return true;
+  });
 }
 
 }  // namespace tidelock::launch

@@ -227,6 +227,12 @@ class MachineSupervisor final : public engine::Supervisor {
     }
     if (ensemble_ != nullptr) ensemble_->finish(outcome, verdict.all_ended);
     send_events();
+    if (folder_ && verdict.status == 0 && !outcome.at("expelled") && folder_->has_lost_saves()) {
+      outcome["flaw"] = {{"status", 1},
+                         {"reason", plan_.checkpoint_dir +
+                                        " no longer has the last save of a checkpoint; the folder "
+                                        "was replaced or changed after that was written"}};
+    }
     if (const auto& late = ranks_.late_exit(); late && !attempts_) {
       outcome["flaw"] = {{"status", late->status}, {"reason", late->reason}};
     }

@@ -37,6 +37,14 @@ struct Cataloguer::Batch {
 
 // What the disk thread keeps between batches.
 struct Cataloguer::Books {
+  void work(Batch& batch) {
+    const std::lock_guard lock(shared.catalog_mutex);
+    serve(batch);
+    sweep(batch);
+    const disk::Catalog* catalog = writer.catalog();
+    shared.catalogued = catalog != nullptr ? disk::JobsSaves(*catalog, job) : disk::JobsSaves();
+  }
+
   void serve(Batch& batch) {
     const Outcome outcome = batch.attempt([&] { commit(batch); });
     // A drop that is said to have failed may have got as far as the renaming.
@@ -120,6 +128,7 @@ struct Cataloguer::Books {
     batch.attempt([&] { writer.sweep(is_spent); });
   }
 
+  Disk& shared;
   disk::Files& files;
   std::uint32_t job;
   CatalogWriter writer;
@@ -129,7 +138,7 @@ struct Cataloguer::Books {
 Cataloguer::Cataloguer(Post& post, std::uint32_t term)
     : post_(post),
       books_(std::make_shared<Books>(
-          Books{post.disk->files, post.disk->job,
+          Books{*post.disk, post.disk->files, post.disk->job,
                 CatalogWriter(post.disk->files, {post.disk->job, term}, post.disk->owner_file)})) {
   start_batch();
 }
@@ -212,8 +221,7 @@ void Cataloguer::run(const std::shared_ptr<Batch>& batch) {
         };
       }
     }
-    books->serve(*batch);
-    books->sweep(*batch);
+    books->work(*batch);
     return [this, batch] { finish(*batch); };
   });
 }

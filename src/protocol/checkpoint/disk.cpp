@@ -2,8 +2,6 @@
 
 #include <cerrno>
 
-#include "protocol/disk/contents.hpp"
-
 namespace tidelock::protocol::checkpoint {
 namespace {
 

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "protocol/checkpoint/image.hpp"
+#include "protocol/disk/contents.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -57,6 +58,9 @@ class Disk {
   std::atomic<std::int64_t> awaited = 0;
   // A save was given up. This is set before that lowers a count, on every machine that counted it.
   std::atomic<bool> gave_up = false;
+  // Held while this machine's cataloguer is at work. It guards what that has left in the catalog.
+  std::mutex catalog_mutex;
+  disk::JobsSaves catalogued;
 
  protected:
   ~Disk() = default;

@@ -4,6 +4,22 @@
 #include <cerrno>
 
 namespace tidelock::protocol::disk {
+namespace {
+
+bool has_saves(Files& files, const Catalog& catalog, const std::map<Name, SaveId>& saves) try {
+  PackCheck packs(files);
+  for (const auto& [name, save] : saves) {
+    const auto found = catalog.entries.find(name);
+    if (found == catalog.entries.end() || found->second.save < save) return false;
+    packs.require(found->second);
+  }
+  return true;
+} catch (const FileError& error) {
+  if (!error.is_loss()) throw;
+  return false;
+}
+
+}  // namespace
 
 Contents read_contents(Files& files) {
   // Before the copies are read, since a folder's first pack comes after both.
@@ -50,6 +66,25 @@ void PackCheck::require(const Entry& entry) {
       throw FileError(files_.path_of(name), FileError::kDamaged);
     found_.insert(segment.pack);
   }
+}
+
+JobsSaves::JobsSaves(const Catalog& catalog, std::uint32_t job) : folder(catalog.folder) {
+  for (const auto& [name, entry] : catalog.entries) {
+    if (entry.save.job == job) by_name.emplace(name, entry.save);
+  }
+}
+
+bool JobsSaves::is_lacking_in(Files& files) const {
+  if (by_name.empty()) return false;
+  const Contents contents = read_contents(files);
+  const auto is_loss = [](const auto& each) { return each.second.is_loss(); };
+  if (!contents.catalog) return std::ranges::all_of(contents.errors, is_loss);
+  if (contents.catalog->folder != folder) return true;
+  const auto is_later = [job = by_name.begin()->second.job](const std::string& name) {
+    return tenure_named(name).value_or(Tenure{}).job > job;
+  };
+  return !has_saves(files, *contents.catalog, by_name) &&
+         std::ranges::none_of(files.list(), is_later);
 }
 
 std::vector<std::string> verify(Files& files, const Entry& entry) {

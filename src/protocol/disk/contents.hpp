@@ -37,6 +37,19 @@ class PackCheck {
   std::set<PackId> found_;
 };
 
+// The saves that one job has in a folder's catalog.
+struct JobsSaves {
+  JobsSaves() = default;
+  JobsSaves(const Catalog& catalog, std::uint32_t job);
+
+  // Whether `files` is known to lack one of them, or a pack of one. A later job may have dropped or
+  // replaced any. Throws FileError.
+  bool is_lacking_in(Files& files) const;
+
+  std::uint64_t folder = 0;  // as in Catalog
+  std::map<Name, SaveId> by_name;
+};
+
 // Reads every byte of the checkpoint, and returns what is wrong with each file that is at fault.
 std::vector<std::string> verify(Files& files, const Entry& entry);
 

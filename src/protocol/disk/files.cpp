@@ -1,5 +1,6 @@
 #include "protocol/disk/files.hpp"
 
+#include <cerrno>
 #include <system_error>
 
 namespace tidelock::protocol::disk {
@@ -18,6 +19,10 @@ std::string describe(int code) {
 
 FileError::FileError(const std::string& path, int code)
     : std::runtime_error(path + describe(code)), code_(code) {}
+
+bool FileError::is_loss() const {
+  return code_ == ENOENT || code_ == kDamaged || code_ == kUnmatched;
+}
 
 std::vector<std::byte> read_whole(Files& files, const std::string& name) {
   constexpr std::uint64_t kLargest = std::uint64_t{1} << 31;  // a catalog of 38 million segments

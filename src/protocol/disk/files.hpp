@@ -24,6 +24,8 @@ class FileError : public std::runtime_error {
   FileError(const std::string& path, int code);
 
   int code() const { return code_; }
+  // The file is gone or spoilt. Other errors may pass.
+  bool is_loss() const;
 
  private:
   int code_;
