@@ -33,6 +33,6 @@ PMIx would have needed a newer library and a plugin that sites often lack. Speak
 A job of six ranks on three private hosts took 0.41 to 0.44 s from `srun` to its end, in three runs on a busy host, and one of 48 ranks took 0.68 s. Each rank has an idle proxy. Each node reads every rank's entry from its own `slurmstepd`; that was not measured on a large job.
 
 All nodes share one step, which [Slurm ends when a node reboots](step-for-each-node.md). Only `mpiexec` avoids that. The key passes through Slurm's PMI service only [sealed](bugs/key_in_slurm_log.md).
-Only Slurm 22.05 was tried, and not with its cgroup plugins.
+Only Slurm 22.05 was tried. `proctrack/cgroup` was tried only for [a cancelled job](bugs/srun_cancelled.md).
 
 **Tests.** `slurm/srun_direct` and `python/python_srun`.

@@ -227,7 +227,10 @@ std::int64_t run(Window& window, Task task, const char* name, std::int64_t step,
     step = result.step;
   };
   if (!error && wish.sound) {
-    if (task == Task::kSave && port::is_srun_task()) savers[wish.call.name] = comm.everyone;
+    if (task == Task::kSave && port::is_srun_task()) {
+      savers[wish.call.name] = comm.everyone;
+      port::stay_after_sigterm();
+    }
     wish.call.member = comm.rank();
     wish.call.members = comm.size();
     attempt(error, take_part);

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <charconv>
 #include <csignal>
 #include <cstdio>
 #include <cstring>
@@ -27,6 +28,7 @@ struct Task {
   ino_t socket_inode = inode_of(socket);  // the program may close it, and reuse its number
   pid_t pid = getpid();
   std::string mpiexec = find_mpiexec();
+  std::string stay_option{kSrunStayOption};
 };
 
 Task* task = nullptr;  // outlives every destructor
@@ -44,20 +46,37 @@ bool prepare_to_stay() {
   return true;
 }
 
-// The exec ends the program's other threads, and frees its memory.
-void stay_without_program(int status, void* /*unused*/) {
-  __fsetlocking(stdin, FSETLOCKING_BYCALLER);  // a thread that waits for input holds its lock
-  std::fflush(nullptr);
+// The exec ends the program's other threads, and frees its memory. It is safe in a signal handler.
+void stay_without_program(std::uint8_t status) {
   if (!prepare_to_stay()) return;
   dup2(task->socket.get(), STDIN_FILENO);
-  const std::string number = std::to_string(status & UINT8_MAX);
-  execl(task->mpiexec.c_str(), task->mpiexec.c_str(), std::string(kSrunStayOption).c_str(),
-        number.c_str(), nullptr);
+  std::array<char, 4> number{};
+  std::to_chars(number.data(), &number.back(), status);
+  execl(task->mpiexec.c_str(), task->mpiexec.c_str(), task->stay_option.c_str(), number.data(),
+        nullptr);
+}
+
+void flush_and_stay(int status, void* /*unused*/) {
+  __fsetlocking(stdin, FSETLOCKING_BYCALLER);  // a thread that waits for input holds its lock
+  std::fflush(nullptr);
+  stay_without_program(status & UINT8_MAX);
+}
+
+bool has_handler(int signal, void (*handler)(int)) {
+  struct sigaction action {};
+  return sigaction(signal, nullptr, &action) == 0 && action.sa_handler == handler;
+}
+
+void stay_after_signal(int signal) {
+  if (!has_handler(signal, stay_after_signal)) return;  // a later handler has called this one
+  stay_without_program(128 + signal);
+  std::signal(signal, SIG_DFL);
+  raise(signal);
 }
 
 // A handler that is added while the libraries' destructors run comes after them all.
 [[gnu::destructor]] void stay_after_exit() {
-  if (task != nullptr) on_exit(stay_without_program, nullptr);
+  if (task != nullptr) on_exit(flush_and_stay, nullptr);
 }
 
 }  // namespace
@@ -85,6 +104,10 @@ void join_srun_step() {
 }
 
 bool is_srun_task() { return task != nullptr; }
+
+void stay_after_sigterm() {
+  if (has_handler(SIGTERM, SIG_DFL)) std::signal(SIGTERM, stay_after_signal);
+}
 
 void stay_as_srun_task(int status) {
   if (prepare_to_stay()) trade_statuses(task->socket.get(), status);

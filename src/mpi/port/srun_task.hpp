@@ -34,6 +34,8 @@ bool is_srun_task();
 // Slurm kills the engine once the node's tasks have ended, so a task stays until the job is over.
 // exit() sees to that by itself. Before _exit(), call this, which is safe in a signal handler.
 void stay_as_srun_task(int status);
+// For a task that saves checkpoints. If SIGTERM would kill it, it then ends only its program.
+void stay_after_sigterm();
 
 // A task runs `mpiexec --srun-task`, with a socket as its standard input. The packets on it are:
 // to the task, the engine's pid and NAME=VALUE settings, each as text that ends in a null; from the

@@ -10,8 +10,6 @@ check() {  # STATUS COUNT LINE: of the command before
   local status=$?
   [[ $status =~ ^($1)$ && $(grep -c "$3" out) =~ ^($2)$ ]] || result srun_direct 0 "wanted $*, got $status: $(cat out)"
 }
-# Like Slurm's cgroups, this keeps track of orphans, and kills them when the task ends.
-tracked=(sh -c 'trap "" USR1 INT TERM; exec unshare -pf --mount-proc sh -c "$0 $1; exit \$?"')
 if [[ $2 == plain ]]; then
   direct -N1 -n2 ./model plain; check 0 2 '^sum 1$'
   direct -N3 -n5 -m cyclic sh -c './model plain && echo after'; check 0 10 '^sum 10$\|^after$'
