@@ -158,7 +158,7 @@ class Agent {
       if (!engine_->suspended()) job_time_ += clock_.running() - before;
       engine_->tick();
       others_.tick();
-      if (others_.leader_has_resumed() && !launcher_suspended_) engine_->suspend(false);
+      if (others_.leader_has_resumed(self_) && !launcher_suspended_) engine_->suspend(false);
       resume_with_others();
       tell_of_following();
       tell_of_output();
@@ -324,7 +324,7 @@ class Agent {
     engine_->suspend(suspended);
   }
 
-  // The order to resume may not get through. Doubling distances spread the news in a few steps.
+  // The order to resume may not get through.
   void resume_with_others() {
     const bool is_cut = uplink_.is_cut() && clock_.running() - suspended_at_ > kTimeToSuspend;
     if (!launcher_suspended_ || !(is_cut || uplink_.is_refused())) {
@@ -332,11 +332,7 @@ class Agent {
     } else if (!awake_ || (awake_->complete() && awake_->answered() == 0 &&
                            clock_.running() >= ask_again_at_)) {
       ask_again_at_ = clock_.running() + kBeatInterval;
-      const std::vector<Callee> all = callees_of(plan_.job_id(), plan_.hosts);
-      std::vector<Callee> asked;
-      for (std::size_t step = 1; step < all.size(); step *= 2)
-        asked.push_back(all[(self_ + step) % all.size()]);
-      awake_.emplace(poller_, plan_.key, asked).ask("machine");
+      awake_.emplace(poller_, plan_.key, at_doubling_distances(plan_, self_)).ask("machine");
     }
     const bool others_run = awake_ && awake_->answered() > 0;
     if (others_run && !uplink_.is_refused()) return suspend_with_launcher(false);

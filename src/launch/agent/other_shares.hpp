@@ -9,6 +9,9 @@
 
 namespace tidelock::launch {
 
+// Whom a suspended host asks whether the job runs. They spread the news in a few steps.
+std::vector<Callee> at_doubling_distances(const Plan& plan, MachineId self);
+
 class OtherShares {
  public:
   OtherShares(const Plan& plan, engine::Poller& poller) : plan_(plan), poller_(poller) {}
@@ -22,9 +25,11 @@ class OtherShares {
   // False if the order is stale. `greeted_at` is when its connection was accepted.
   bool follow(MachineId leader, Time greeted_at);
   // Once, when the engine that this share followed runs again, or is lost.
-  bool leader_has_resumed();
+  bool leader_has_resumed(MachineId self);
 
  private:
+  void ask_leader();
+
   const Plan& plan_;
   engine::Poller& poller_;
   std::deque<std::optional<Survey>> followers_;  // by machine, while this share leads
@@ -32,7 +37,10 @@ class OtherShares {
   std::optional<std::set<MachineId>> only_;
   Time next_orders_{};
   Time resumed_at_{};
+  MachineId leader_id_ = 0;
   std::optional<Survey> leader_;
+  std::optional<Survey> bystanders_;  // while the leader is silent
+  Time ask_again_at_{};
 };
 
 }  // namespace tidelock::launch
