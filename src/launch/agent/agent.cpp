@@ -57,7 +57,13 @@ class Agent {
                  [this] { repeat_state(); },
                  [this](const std::string& why) { on_launcher_gone(why); }}),
         job_end_(plan_, poller_),
-        others_(plan_, poller_) {}
+        others_(plan_, poller_) {
+    if (!stands_for_step()) return;
+    step_signals_.emplace(poller_,
+                          std::initializer_list<int>{SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM,
+                                                     SIGURG, SIGXCPU, SIGTSTP, SIGCONT},
+                          [this](int signal) { on_steps_signal(signal); });
+  }
 
   int run() {
     try {
@@ -454,10 +460,22 @@ class Agent {
     }
   }
 
+  bool is_step_of_launcher() const { return plan_.remote.by_srun && !plan_.hosts[self_].local; }
+  bool stands_for_step() const { return is_step_of_launcher() && plan_.remote.signals_only_agents; }
+
+  // Slurm suspends a step by SIGTSTP, and only some seconds later by SIGSTOP.
+  void on_steps_signal(int signal) {
+    if (!engine_) return;
+    if (signal != SIGTSTP && signal != SIGCONT) return engine_->signal_ranks(signal);
+    const bool suspended = signal == SIGTSTP;
+    if (std::exchange(step_suspended_, suspended) != suspended && !launcher_suspended_)
+      engine_->suspend(suspended);
+  }
+
   // A scheduler that drains this host, or its shutdown, must cost the job only this machine.
   void on_signal(int signal) {
-    const bool in_step =
-        !plan_.srun_tasks.empty() || (plan_.remote.by_srun && !plan_.hosts[self_].local);
+    if (signal == SIGINT && stands_for_step()) return on_steps_signal(signal);
+    const bool in_step = !plan_.srun_tasks.empty() || is_step_of_launcher();
     if (signal == SIGINT && in_step) return;  // scancel's
     if (signal != SIGCHLD) {
       called_off_ = true;
@@ -476,6 +494,7 @@ class Agent {
   engine::Poller poller_;
   RunningClock clock_{read_clock, kBeatInterval};
   Signals signals_;
+  std::optional<Signals> step_signals_;
   Uplink uplink_;
   JobEndProbe job_end_;
   OtherShares others_;
@@ -496,6 +515,7 @@ class Agent {
   Time suspended_at_{};
   Time ask_again_at_{};
   bool launcher_suspended_ = false;
+  bool step_suspended_ = false;
   bool told_following_ = false;
   bool child_changed_ = false;
   bool printed_ = false;

@@ -25,7 +25,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputOptions, label, shows_prompts, stdout_p
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Limits, expel_after_s, hold_limit_s, start_timeout_s,
                                    run_timeout_s, linger_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inheritance, umask, stack_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteStart, by_srun, shell, fanout, mpiexec, launcher, key)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteStart, by_srun, signals_only_agents, shell, fanout,
+                                   mpiexec, launcher, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EnsemblePlan, state_dir, prepare, check, stdin_file,
                                    stall_after_s, attempt_timeout_s, leave_slow, program_path,
                                    member_count, member_names, max_restarts, max_retries,

@@ -263,6 +263,8 @@ Plan make_plan(CommandLine request) {
   }
   plan.remote.by_srun = request.launcher != "ssh" && slurm::in_allocation();
   const std::vector<HostEntry> allocated = allocation_for(request);
+  plan.remote.signals_only_agents =
+      plan.remote.by_srun && !allocated.empty() && slurm::tracks_process_groups();
   const bool takes_allocation = request.hosts.empty() && !allocated.empty();
   if (takes_allocation) request.hosts = allocated;
   if (takes_allocation && plan.remote.by_srun && request.self.empty()) {

@@ -71,6 +71,7 @@ struct Limits {
 // How hosts other than the launcher's are started, and how they call back.
 struct RemoteStart {
   bool by_srun = false;
+  bool signals_only_agents = false;  // Slurm does, since it knows a step by its process group
   Strings shell{"ssh"};
   std::size_t fanout = 64;  // logins under way at once
   std::string mpiexec;      // its path, which is the same on every host

@@ -290,6 +290,12 @@ void drop_silent(std::vector<HostEntry>& nodes) {
                                      list_names(silent)));
 }
 
+bool tracks_process_groups() {
+  return std::ranges::any_of(lines_from({"scontrol", "show", "config"}), [](const auto& line) {
+    return split(line, " =") == Strings{"ProctrackType", "proctrack/pgid"};
+  });
+}
+
 bool is_among_ranks() {
   return !variable(kJobVariable).empty() && !mpi::port::was_submitted_by_rank() &&
          count_in(variable("SLURM_NTASKS")) > 1;

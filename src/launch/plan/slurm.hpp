@@ -16,6 +16,8 @@ std::vector<HostEntry> allocated_hosts();
 // Slurm takes minutes to mark a dead node down. This takes out, and names, those of the nodes that
 // srun could not reach.
 void drop_silent(std::vector<HostEntry>& nodes);
+// Whether the site has proctrack/pgid.
+bool tracks_process_groups();
 // Whether one of a job's several ranks has run this command. Its own job then belongs on its host.
 bool is_among_ranks();
 // Throws UserError if srun has started several copies of this command.
