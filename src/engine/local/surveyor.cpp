@@ -7,7 +7,7 @@
 namespace tidelock::engine {
 namespace {
 
-constexpr Time kLongestRestSaved = 100ms;
+constexpr Time kLongestRest = 100ms;  // that is saved up, or owed
 
 }  // namespace
 
@@ -38,7 +38,9 @@ void Surveyor::survey(pid_t thread) {
   auto pages = std::make_shared<FilePages>();
   pages->survey(thread);
   pages_ = std::move(pages);
-  rests_until_ = std::max(rests_until_, began - kLongestRestSaved) + 10 * (read_clock() - began);
+  const Time ended = read_clock();
+  rests_until_ = std::min(std::max(rests_until_, began - kLongestRest) + 10 * (ended - began),
+                          ended + kLongestRest);
 }
 
 }  // namespace tidelock::engine

@@ -21,7 +21,7 @@ class Surveyor {
   void remove(const Count& count);
 
   Survey latest(const Count& count);
-  // Whether surveys have lately taken under a tenth of the time.
+  // Whether surveys have lately taken under a tenth of the time, or none was made for 100 ms.
   bool has_time();
   void survey(pid_t thread);
 
