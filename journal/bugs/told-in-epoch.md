@@ -44,5 +44,5 @@ The owner's `MPI_Win_sync` could be dated like a write. That would make the test
 MPICH 5.0.2 and Open MPI 5.0.11 lost such a store in 5 of 5 runs each, after `MPI_Win_sync`. They ran over UCX's TCP on one host, with their options for surviving a death, and the owner saw the death in `/proc`.
 The dead rank's lock leaves its usual report, which a holder sees only if it counts the reports after the reclaim.
 
-**Tests.** `epochs/told_in_epoch`, whose `store` is in `open/limits.txt`; `epochs/hot_swap`; and five cases of `ServerTest`.
+**Tests.** `epochs/told_in_epoch`; `epochs/alias_in_write-owner`, which holds the engine between its checks and the write, and is in `open/limits.txt`; `epochs/hot_swap`; and five cases of `ServerTest`.
 The simulator's checker now refuses a failed epoch's write that undoes one that was issued after the failure.

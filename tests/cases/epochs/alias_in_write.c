@@ -1,54 +1,70 @@
-// kTarget's engine stands still between its checks of kOrigin's put and the write. kOrigin dies.
-// A neighbour sees that, makes a window over the same word, by "create" or by "attach", and
-// stores under its lock. The old put must not land on top. See alias_in_write.sh.
+// kTarget's engine stands still between its checks of kOrigin's put and the write. kOrigin dies,
+// and the kernel frees its flock. The old put must not land on top of the stores that follow.
+//   create, attach  Each neighbour makes a window over a word of it, and stores under its lock.
+//                   There are two, since the thread that stands still may serve one of them
+//   owner           kTarget stores under the shared lock that it has had all along
 #include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
-enum { kTarget, kNear, kOrigin };
+enum { kTarget, kOrigin = 3 };
 enum { kLongPut = 128 };  // words, so that held_write.c knows it
 
 static void await_file(const char* name) {
   while (access(name, F_OK) != 0) usleep(1000);
 }
+static void make_file(const char* name) { fclose(fopen(name, "w")); }
 
 int main(int argc, char** argv) {
-  static const long old[kLongPut] = {111};
-  const int attaches = strcmp(argv[1], "attach") == 0;
-  int rank, origin = getpid(), ok = 1;
+  static const long old[kLongPut] = {111, 111, 111};
+  const int attaches = strcmp(argv[1], "attach") == 0, by_owner = strcmp(argv[1], "owner") == 0;
+  int rank, engine = getppid(), ok = 1;
   MPI_Win win, own;
   const int file = open(argv[2], O_RDWR);
-  long* word = mmap(NULL, sizeof old, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  long* words = mmap(NULL, sizeof old, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
   MPI_Init(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  MPI_Bcast(&origin, 1, MPI_INT, kOrigin, MPI_COMM_WORLD);
-  if (rank == kNear && attaches) MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_SELF, &own);
-  MPI_Win_create(word, rank == kTarget ? sizeof old : 0, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &win);
+  const int stores = rank < kOrigin && (rank == kTarget) == by_owner;
+  if (rank == kOrigin) flock(file, LOCK_EX);
+  MPI_Bcast(&engine, 1, MPI_INT, kOrigin, MPI_COMM_WORLD);
+  if (stores && attaches) MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_SELF, &own);
+  MPI_Win_create(words, rank == kTarget ? sizeof old : 0, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &win);
   MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
+  if (stores && by_owner) MPI_Win_lock_all(0, win), MPI_Win_flush(kTarget, win);
   MPI_Barrier(MPI_COMM_WORLD);
-  if (rank < kOrigin) fclose(fopen(rank == kTarget ? "target_out" : "near_out", "w"));
+  make_file((char[]){(char)('0' + rank), 0});
   if (rank == kOrigin) {
-    await_file("target_out"), await_file("near_out");
+    await_file("0"), await_file("1"), await_file("2");
     MPI_Request request;
     MPI_Win_lock(MPI_LOCK_SHARED, kTarget, 0, win);
     MPI_Rput(old, kLongPut, MPI_LONG, kTarget, 0, kLongPut, MPI_LONG, win, &request);
     await_file("writing");
+    kill(engine, SIGSTOP);  // or the other engine would stand still over the news of this death
     raise(SIGKILL);
-  } else if (rank == kNear) {
-    while (kill(origin, 0) == 0) usleep(1000);
-    attaches ? MPI_Win_attach(own, word, 8)
-             : MPI_Win_create(word, 8, 8, MPI_INFO_NULL, MPI_COMM_SELF, &own);
-    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, own);
-    *word = 222;
-    MPI_Win_unlock(0, own);
+  } else if (stores) {
+    flock(file, LOCK_SH);
+    if (by_owner) {
+      words[rank] = 222;
+      MPI_Win_sync(win);
+    } else {
+      attaches ? MPI_Win_attach(own, &words[rank], 8)
+               : MPI_Win_create(&words[rank], 8, 8, MPI_INFO_NULL, MPI_COMM_SELF, &own);
+      MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, own);
+      words[rank] = 222;
+      MPI_Win_unlock(0, own);
+    }
+    make_file("stored");
     await_file("written");
-    ok = *word == 222;
-    printf("RESULT name=alias_in_write ok=%d finally=%ld\n", ok, *word);
+    kill(engine, SIGCONT);
+    ok = words[rank] == 222;
+    printf("RESULT name=alias_in_write ok=%d finally=%ld\n", ok, words[rank]);
+    if (by_owner) MPI_Win_unlock_all(win);
   }
   await_file("written");
   MPI_Win_free(&win);

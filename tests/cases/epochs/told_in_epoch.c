@@ -2,8 +2,8 @@
 // The holder learns that through a file, writes the same word, flushes, and keeps its lock. The old
 // put must not land on top.
 // The arguments are near|far, for the holder's place; shared|all|exclusive, for its lock; and
-// put|add|store, for its write. With "store" the holder is kTarget itself. With a further "overlap"
-// it uses a second window over the same bytes. It takes an exclusive lock only after the news.
+// put|add, for its write. With a further "overlap" it uses a second window over the same bytes.
+// It takes an exclusive lock only after the news.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -31,15 +31,14 @@ static void share(int all) {
   all ? MPI_Win_lock_all(0, win) : MPI_Win_lock(MPI_LOCK_SHARED, kTarget, 0, win);
   put_and_flush(0, 1);
 }
-static int save(const char* how, long value, long* base) {
+static int save(const char* how, long value) {
   if (!strcmp(how, "put")) return put_and_flush(value, 1);
-  if (!strcmp(how, "store")) return *base = value, MPI_Win_sync(win);
   MPI_Accumulate(&value, 1, MPI_LONG, kTarget, 0, 1, MPI_LONG, MPI_SUM, win);
   return MPI_Win_flush(kTarget, win);
 }
 
 int main(int argc, char** argv) {
-  const int holder = !strcmp(argv[3], "store") ? kTarget : !strcmp(argv[1], "far") ? kFar : kNear;
+  const int holder = !strcmp(argv[1], "far") ? kFar : kNear;
   const int all = !strcmp(argv[2], "all");
   const int exclusive = !strcmp(argv[2], "exclusive");
   int rank;
@@ -83,7 +82,7 @@ int main(int argc, char** argv) {
   } else if (rank == holder) {
     await_file("told");
     if (exclusive) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, win);
-    const int saved = save(argv[3], 222, base) == MPI_SUCCESS;
+    const int saved = save(argv[3], 222) == MPI_SUCCESS;
     make_file("saved");
     await_file("healed");
     long value = -1;

@@ -1,5 +1,5 @@
 #!/bin/sh
-# told_in_epoch.sh BIN [near|far] [shared|all|exclusive] [put|add|store] [overlap]: see told_in_epoch.c.
+# told_in_epoch.sh BIN [near|far] [shared|all|exclusive] [put|add] [overlap]: see told_in_epoch.c.
 # From the put on, hosts 1 and 3 lose host 2's packets. Once the holder has saved its value, the put alone gets through.
 . "$(dirname "$0")/../lib/hosts.sh"
 "$BIN/mpicc" "$HERE/${PROGRAM:-told_in_epoch}.c" -o program || exit 2
