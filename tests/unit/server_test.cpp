@@ -380,6 +380,7 @@ TEST_F(ServerTest, ASharedHoldersWriteFollowsALaterEpochOnlyIfItIsStillWanted) {
   expose(1);
   lock(1, 1, Mode::kShared);
   silent = 1;
+  last_echo = now - 1ms;
   put(1, 1, {0, 8});
   EXPECT_EQ(bytes[0], std::byte{1});
   lock(2, 1, Mode::kShared);
@@ -500,6 +501,21 @@ TEST_F(ServerTest, AQuestionAboutAConflictKeepsNoLockOutUntilOneHasOvertakenIt) 
   server.retry();
   EXPECT_EQ(bytes[0], std::byte{1});
   EXPECT_EQ(bytes[16], std::byte{4});
+}
+
+TEST_F(ServerTest, AQuestionKeepsSharedLocksOutButNotForLong) {
+  share_with_silent_rank();
+  lock(3, 1, Mode::kShared);
+  put(1, 1, {0, 8});
+  lock(4, 1, Mode::kShared);
+  put(4, 1, {0, 8});
+  EXPECT_EQ(bytes[0], std::byte{0});
+  now += 2s;
+  server.tick();
+  EXPECT_EQ(bytes[0], std::byte{4});
+  silent.reset();
+  server.retry();
+  EXPECT_EQ(bytes[0], std::byte{1});
 }
 
 TEST_F(ServerTest, HoldersDoNotGiveWayForLongToASilentMachine) {

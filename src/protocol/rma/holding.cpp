@@ -3,10 +3,10 @@
 // An abandoned write must not land after an epoch that began after its error. So before a write
 // follows another source's epoch, its origin's machine must have echoed a stamp that is no older
 // than that epoch's arrival. It had not given up by then, whatever any clock says. Meanwhile no
-// later epoch is granted, or the write could be overtaken for ever. A write with no lock
-// is never given up, but its rank may have died, which the echo would follow. Of epochs that
-// have begun it asks only after those with locks, since no other can begin before the owner has
-// heard of that death.
+// later epoch is granted, or the write could be overtaken for ever. That ends once the answer is
+// overdue. A write with no lock is never given up, but its rank may have died, which the echo would
+// follow. Of epochs that have begun it asks only after those with locks, since no other can begin
+// before the owner has heard of that death.
 // A holder may also hear the news inside its epoch. So once it has let go of its lock, the echo
 // must be no older than its last access. Until then only its writes count, and only those that
 // conflict, or every write beside a shared holder would wait. So do the writes of an epoch with no
@@ -73,6 +73,11 @@ bool Server::is_still_wanted(Epoch& epoch, bool writes) {
 bool Server::was_wanted_at(Epoch& epoch, Time needed) {
   if (epoch.wanted_at < needed) epoch.wanted_at = host_.wanted_at(epoch.origin, needed);
   return epoch.wanted_at >= needed;
+}
+
+bool Server::keeps_locks_out(const Target& target) {
+  return std::ranges::any_of(
+      target.unsure, [&](const Epoch& epoch) { return !epoch.is_overdue(host_.lease_time()); });
 }
 
 // Whether a write may follow those of the shared epochs that are still open.

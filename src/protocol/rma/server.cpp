@@ -219,7 +219,7 @@ void Server::grant_waiters(Target& target) {
       }
     }
     Epoch* next = target.lock.next();
-    if (next == nullptr || !ready(*next) || target.dying > 0 || !target.unsure.empty()) break;
+    if (next == nullptr || !ready(*next) || target.dying > 0 || keeps_locks_out(target)) break;
     if (allowance_ <= 0 && !next->parked.empty()) return schedule(target);
     grant(*next);
   }

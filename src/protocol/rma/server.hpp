@@ -142,6 +142,7 @@ class Server {
   // holding.cpp
   bool is_still_wanted(Epoch& epoch, bool writes);
   bool was_wanted_at(Epoch& epoch, Time needed);
+  bool keeps_locks_out(const Target& target);
   bool may_follow_holders(Epoch& epoch, const wire::Operation& header, Bytes body);
   Time latest_use_apart_from(Target& target, Source source, wire::Effect effect, const Run& run);
   bool may_follow_other_windows(Epoch& epoch, Bytes body);

@@ -78,7 +78,7 @@ struct Target {
   LockQueue::List lockless;                 // epochs that need no lock, or have let go of it
   ListOf<Epoch, &Epoch::of_origin> doomed;  // nothing is granted or answered until they are ended
   std::size_t dying = 0;                    // holders; likewise
-  Held unsure;                 // holders that may have been given up; nothing is granted meanwhile
+  Held unsure;                 // holders that may have been given up; they bar locks for a while
   Held backed_up;              // those that wait for anything else, which keeps no lock out
   Beginnings arrived;          // of all epochs
   Beginnings granted;          // of those that have had their turn
