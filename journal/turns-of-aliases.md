@@ -41,6 +41,10 @@ The first form of `alias_in_write` never lost the store: on two cores, one threa
 
 What came and went before that first write is unknown, so its round counts all shared memory as used just then. The counts of changes, which every far write summed, are gone. That first round is now needed even if the machine has no alias yet.
 
-**What remains, by reading.** Until that first round, a rank's mappings are [surveyed](bugs/much_attached.md) at most a tenth of the time. So while it keeps attaching, a put into a region that was mapped since the last survey may not be known to reach shared memory, and then starts no round.
+Attachments of shared memory [now wait from the start of the job](bugs/attached_alias.md), and one that [comes back](bugs/reattached.md) is dated.
+
+**Forcing the race.** `alias_in_write` often passed without its fix. The engine's control thread waits for the held server at its next tick, or at the news of the death, and then answers no neighbour.
+So the preloaded library also stops the engine's clock, the origin stops its own engine before it dies, and there are two neighbours, of which at most one has the held thread.
+With a build in which a new alias waits for no other server, both forms lost the store in 10 runs of 10.
 
 **Cost.** After that first write, `MPI_Win_attach` took 118 µs, where it had taken 0.2 µs. Until then it still takes 0.2 µs. Each is the mean of 2,000 calls in one run, with four ranks on two cores.

@@ -29,7 +29,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 22;
+inline constexpr std::uint32_t kArenaVersion = 23;
 
 // Offsets in the arena.
 struct Heaps {

@@ -16,6 +16,8 @@ struct RegionLog {
   static constexpr std::size_t kChanges = 4000;
 
   alignas(kCacheLine) std::atomic<std::uint64_t> written;
+  // So many changes include the last region that may be shared. Its survey cannot be put off.
+  std::atomic<std::uint64_t> urgent;
   alignas(kCacheLine) std::atomic<std::uint64_t> read;
   // Odd from before the engine reads the log until it has finished with the memory. The rank writes
   // a detach and then reads this, so either the engine sees that, or the rank waits for it.

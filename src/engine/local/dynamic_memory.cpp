@@ -21,16 +21,32 @@ bool DynamicMemory::has_attached(std::span<const Run> runs) {
     const auto [address, size] = log().changes[read_++ % RegionLog::kChanges];
     if (size >= 0) {
       if (!regions_.attach(address, size)) continue;
-      expose(*surveyor_->latest(log().written).pages, {address, address + size});
       ever_attached_.cover({address, address + size});
       unsurveyed_[address] = read_;
     } else if (const Stretch region = regions_.region_from(address); regions_.detach(address)) {
-      withdraw(region);
+      exposed().remove(region, reported_.meets(region));
+      ever_detached_.cover(region);
+      reattached_.erase(address);
       unsurveyed_.erase(address);
     }
   }
   if (unread != 0) log().read.store(read_, std::memory_order_release);
   return regions_.contain(runs);
+}
+
+void DynamicMemory::follow_reports(const Stretch& offsets) {
+  reported_ = offsets;
+  if (offsets.empty()) exposed().forget_remembered();
+}
+
+Time DynamicMemory::reattached_by(const Stretch& offsets, Time now) {
+  Time latest = protocol::kLongAgo;
+  for (auto each = reattached_.lower_bound(region_from(offsets.begin).begin);
+       each != reattached_.end() && each->first < offsets.end; ++each) {
+    each->second = each->second.value_or(now);
+    latest = std::max(latest, *each->second);
+  }
+  return latest;
 }
 
 Stretch DynamicMemory::region_from(std::int64_t offset) {
@@ -59,6 +75,7 @@ void DynamicMemory::publish_survey() {
 void DynamicMemory::survey(bool is_needed) {
   const std::uint64_t written = log().written.load();
   if (written == surveyed_) return;
+  is_needed |= log().urgent > surveyed_;
   if (surveyor_->latest(log().written).changes != written && (is_needed || surveyor_->has_time()))
     surveyor_->survey(thread());
   const auto [pages, changes] = surveyor_->latest(log().written);
@@ -66,15 +83,20 @@ void DynamicMemory::survey(bool is_needed) {
   take_files_from(*pages);
   has_attached({});
   for (const auto& [address, change] : unsurveyed_) {
+    if (change > surveyed_) continue;  // the survey may have found an earlier mapping there
     const Stretch region = regions_.region_from(address);
-    withdraw(region);
     expose(*pages, region);
+    if (ever_detached_.meets(region) && exposed().has_some_of(region))
+      reattached_.try_emplace(address);
   }
   std::erase_if(unsurveyed_, [&](const auto& each) { return each.second <= surveyed_; });
   publish_survey();
 }
 
-void DynamicMemory::look_for_aliases() { survey(true); }
+void DynamicMemory::look_for_aliases() {
+  has_attached({});
+  if (!unsurveyed_.empty()) survey(true);
+}
 
 bool DynamicMemory::may_stall() {
   survey(false);

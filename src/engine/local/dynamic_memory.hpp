@@ -17,6 +17,8 @@ class DynamicMemory final : public ProcessMemory {
   bool has_attached(std::span<const Run> runs) override;
   Stretch region_from(std::int64_t offset) override;
   Stretch ever_exposed() override;
+  Time reattached_by(const Stretch& offsets, Time now) override;
+  void follow_reports(const Stretch& offsets) override;
   bool may_stall() override;
   bool may_have_aliases() override;
   void look_for_aliases() override;
@@ -36,6 +38,9 @@ class DynamicMemory final : public ProcessMemory {
   std::uint64_t surveyed_ = 0;  // how much of the log had been written then
   std::shared_ptr<Surveyor> surveyor_;
   Stretch ever_attached_;
+  Stretch ever_detached_;
+  Stretch reported_;
+  std::map<std::int64_t, std::optional<Time>> reattached_;  // by address
   std::map<std::int64_t, std::uint64_t> unsurveyed_;  // later regions, and their places in the log
 };
 

@@ -39,12 +39,23 @@ void Exposures::Window::add(const Stretch& addresses, const FilePlace& place) {
   mine_[addresses.begin] = all_.parts_like(addresses).insert({place, {this, addresses}});
 }
 
-void Exposures::Window::remove(const Stretch& addresses) {
+void Exposures::Window::remove(const Stretch& addresses, bool remember) {
   auto each = mine_.lower_bound(addresses.begin);
   for (; each != mine_.end() && each->first < addresses.end; each = mine_.erase(each)) {
-    const std::lock_guard lock(all_.mutex_);
-    all_.parts_like(each->second->second.addresses).erase(each->second);
+    const auto& [place, part] = *each->second;
+    const std::tuple key{part.addresses.begin, part.addresses.end, place};
+    if (!remember || !remembered_.try_emplace(key, each->second).second) erase(each->second);
   }
+}
+
+void Exposures::Window::forget_remembered() {
+  for (const auto& [key, part] : remembered_) erase(part);
+  remembered_.clear();
+}
+
+void Exposures::Window::erase(Parts::iterator part) {
+  const std::lock_guard lock(all_.mutex_);
+  all_.parts_like(part->second.addresses).erase(part);
 }
 
 }  // namespace tidelock::engine

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <map>
+#include <tuple>
 
 #include "base/ids.hpp"
 #include "base/mutex.hpp"
@@ -56,22 +57,35 @@ class Exposures {
 class Exposures::Window {
  public:
   Window(Exposures& all, Rank rank) : all_(all), rank_(rank) {}
-  ~Window() { remove(Stretch::everything()); }
+  ~Window() {
+    remove(Stretch::everything());
+    forget_remembered();
+  }
   Window(const Window&) = delete;
   Window& operator=(const Window&) = delete;
 
   // The rank has these addresses mapped from `place` on. A second call for them does nothing.
   void add(const Stretch& addresses, const FilePlace& place);
-  void remove(const Stretch& addresses);
+  // Bytes that are remembered still meet those that are added, to this window or another.
+  void remove(const Stretch& addresses, bool remember = false);
+  void forget_remembered();
+  bool has_some_of(const Stretch& addresses) const {
+    const auto first = mine_.lower_bound(addresses.begin);
+    return first != mine_.end() && first->first < addresses.end;
+  }
 
   // This stays true, since what was written through the other window outlasts it.
   bool has_met_another() const { return has_met_another_; }
   bool may_meet_another() const { return !mine_.empty() || has_met_another_; }
 
  private:
+  void erase(Parts::iterator part);
+
   Exposures& all_;
   const Rank rank_;
   std::map<std::int64_t, Parts::iterator> mine_;  // by address
+  // By their first and last addresses, and their places.
+  std::map<std::tuple<std::int64_t, std::int64_t, FilePlace>, Parts::iterator> remembered_;
   std::atomic<bool> has_met_another_ = false;
 };
 

@@ -69,7 +69,7 @@ class ProcessMemory : public protocol::Memory {
   void take_files_from(const FilePages& survey) { files_.copy_files_of(survey); }
   // Makes known what the survey found to be shared among these addresses.
   void expose(const FilePages& survey, const Stretch& addresses);
-  void withdraw(const Stretch& addresses) { exposed_.remove(addresses); }
+  Exposures::Window& exposed() { return exposed_; }
   const FilePages& files() const { return files_; }
 
  private:

@@ -58,9 +58,12 @@ void Regions::attach(const void* base, std::int64_t size) {
     throw Error(MPI_ERR_RMA_ATTACH, "the memory at {} overlaps memory that is already attached",
                 base);
   }
-  append({address, size});
+  if (memory::is_private(base, size)) return append({address, size});
   // The engine must see each shared region before it is used.
-  if (!memory::is_private(base, size)) await_engine();
+  log().urgent = log().written + 1;
+  append({address, size});
+  shared_.insert(base);
+  await_engine();
 }
 
 // Of several regions at one address the empty ones go first, so that no bytes go too early.
@@ -73,6 +76,8 @@ void Regions::detach(const void* base) {
   append({address, -1});
   const std::uint64_t visit = log().visits.load();
   while (visit % 2 != 0 && log().visits.load() == visit) std::this_thread::sleep_for(1us);
+  // Otherwise the next rank to attach those bytes would pass for an alias.
+  if (shared_.erase(base) != 0) await_engine();
 }
 
 }  // namespace tidelock::mpi::rma

@@ -18,6 +18,8 @@
 // The epochs of the rank's other windows over the same bytes count too. While such a question is
 // out, the locks and other sources' writes that come to those windows wait, unless it is overdue.
 // None waits for a question that began after its own wait, so neither side starves.
+// While shared memory was detached, another rank's window may have used it unseen. So a write there
+// also needs an echo from after its return.
 //
 // A local origin needs no question. Its writes stop as soon as its process begins to end.
 //
@@ -119,7 +121,8 @@ bool Server::may_follow_other_windows(Epoch& epoch, Bytes body) {
   Operation& operation = Operation::scratch();
   if (!operation.decode(body)) return true;
   const Run run = operation.outline();
-  Time needed = kLongAgo;
+  Time needed = target.is_dynamic ? target.memory->reattached_by(run.stretch(), host_.lease_time())
+                                  : kLongAgo;
   for_each_over(target, run.stretch(), [&](Target& other) {
     if (!target.is_dynamic && !other.may_overlap()) return;  // the write is out of range
     Run there = run;

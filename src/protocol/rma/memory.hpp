@@ -6,6 +6,7 @@
 
 #include "data/wide_copy.hpp"
 #include "protocol/gate/gatekeeper.hpp"
+#include "protocol/now.hpp"
 
 namespace tidelock::protocol {
 
@@ -42,6 +43,12 @@ class Memory {
 
   // Has all the offsets that are in the window, or ever were.
   virtual Stretch ever_exposed() { return Stretch::everything(); }
+
+  // The date of the latest region of shared memory among these offsets that may have taken the
+  // place of a detached one. A region's date is the first `now` that is given for it.
+  virtual Time reattached_by(const Stretch& /*offsets*/, Time /*now*/) { return kLongAgo; }
+  // Its reports lie among these offsets. Shared memory there counts as exposed even once detached.
+  virtual void follow_reports(const Stretch& /*offsets*/) {}
 
   // Whether some of its bytes are or were in a window that this server cannot compare with it:
   // another rank's, or one over a second mapping of them.

@@ -223,6 +223,7 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
   host_.note_loser(epoch.origin);
   if (epoch.in_queue()) note_hold_up(target, cause);
   if (!epoch.direct && report.first != 0) {
+    target.memory->follow_reports(ledger.unsaved());
     target.digests.add(ledger);
     take_digests(target);
   }
@@ -232,6 +233,7 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
 void Server::retire(Target& target, wire::ReportId through) {
   drop_digests(target, through);
   target.ledger.retire(through);
+  if (target.ledger.reports().empty()) target.memory->follow_reports({});
   std::erase_if(target.unheard, [&](const auto& each) { return each.report <= through; });
 }
 

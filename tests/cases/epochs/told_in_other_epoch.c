@@ -8,6 +8,8 @@
 // segment, or stores as a second argument says. With "late" it makes that window after the news.
 // With "unmapped" it maps, attaches, stores to, detaches and unmaps the word after the news.
 // "unmapped_first" is the same, and the delayed put is the window's first write from afar.
+// With "reattached" kTarget's window is dynamic. It detaches the word after the news, and attaches
+// it again once kNear's window over it has come and gone.
 #define _GNU_SOURCE
 #include <mpi-ext.h>
 #include <mpi.h>
@@ -45,7 +47,8 @@ static void round_trip(MPI_Win win) {
 static void write_alone(long* word) {
   MPI_Win own;
   if (has("late")) await_file("told");
-  if (has("store") || has("detached")) {
+  if (has("reattached")) await_file("detached");
+  if (has("store") || has("detached") || has("reattached")) {
     MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_SELF, &own);
     MPI_Win_attach(own, word, 8);
   } else {
@@ -57,7 +60,8 @@ static void write_alone(long* word) {
                                  : (*word = fresh);
   MPI_Win_unlock(0, own);
   if (has("detached")) MPI_Win_detach(own, word);
-  if (has("freed")) MPI_Win_free(&own);
+  if (has("freed") || has("reattached")) MPI_Win_free(&own);
+  make_file("written");
 }
 
 static void write_through_second_mapping(long* word) {
@@ -79,6 +83,7 @@ int main(int argc, char** argv) {
   const int writer = has("far") ? kFar : has("near") || has("neighbour") ? kNear : kTarget;
   int rank;
   long *base, *unused;
+  MPI_Aint place = 0;
   MPI_Win win, fenced = MPI_WIN_NULL;
   MPI_Win life;  // kOrigin holds its lock, whose reclaim tells kWitness within the put's lease
   MPI_Init(&argc, &argv);
@@ -90,7 +95,13 @@ int main(int argc, char** argv) {
     MPI_Win shared;
     MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &machine);
     MPI_Win_allocate_shared(sizeof old, 8, MPI_INFO_NULL, machine, &base, &shared);
-    MPI_Win_create(base, sizeof old, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &win);
+    if (has("reattached")) {
+      MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_WORLD, &win);
+      if (rank == kTarget) MPI_Win_attach(win, base, sizeof old), MPI_Get_address(base, &place);
+      MPI_Bcast(&place, 1, MPI_AINT, kTarget, MPI_COMM_WORLD);
+    } else {
+      MPI_Win_create(base, sizeof old, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &win);
+    }
     MPI_Win_shared_query(shared, 0, &(MPI_Aint){0}, &(int){0}, &base);
   } else {
     MPI_Win_allocate(sizeof old, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &win);
@@ -113,7 +124,7 @@ int main(int argc, char** argv) {
     MPI_Win_flush(kWitness, life);
     if (!has("fence")) MPI_Win_lock(MPI_LOCK_SHARED, kTarget, 0, win);
     has("unmapped_first") ? MPI_Win_flush(kTarget, win)
-                          : MPI_Put(&zero, 1, MPI_LONG, kTarget, 1, 1, MPI_LONG, win);
+                          : MPI_Put(&zero, 1, MPI_LONG, kTarget, place + 1, 1, MPI_LONG, win);
     round_trip(life);
     puts("ready");
     while (access("rest", F_OK) != 0) round_trip(life), usleep(5000);
@@ -121,7 +132,7 @@ int main(int argc, char** argv) {
     make_file("resting");
     await_file("go");
     signal(SIGALRM, die), ualarm(50000, 0);
-    MPI_Put(old, kLongPut, MPI_LONG, kTarget, 0, kLongPut, MPI_LONG, win);
+    MPI_Put(old, kLongPut, MPI_LONG, kTarget, place, kLongPut, MPI_LONG, win);
     has("fence") ? MPI_Win_fence(0, win) : MPI_Win_flush(kTarget, win);
     pause();
   } else if (rank == kWitness) {
@@ -138,6 +149,13 @@ int main(int argc, char** argv) {
   }
   if (rank == kTarget) {
     const volatile long* word = base;
+    if (has("reattached")) {
+      await_file("told");
+      MPI_Win_detach(win, base);
+      MPI_Win_attach(win, base + 1, 8), MPI_Win_detach(win, base + 1);  // so the engine knows
+      make_file("detached"), await_file("written");
+      MPI_Win_attach(win, base, sizeof old);
+    }
     while (*word != fresh) usleep(100);
     make_file("saved");
     await_file("healed");

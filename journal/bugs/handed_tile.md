@@ -1,0 +1,13 @@
+# Shared memory that passed from one rank to another got wrong flags
+
+**Found by** a tester (a model). The third row came from asking what its fix would lay open.
+
+| How it showed | Cause | Fix | `reports/handed_tile` |
+|---|---|---|---|
+| One rank detached a shared tile, and another then attached it. All later reports of both had `MPIX_RANGE_DIRECT` in place of 0 | The engine had not yet read of the detachment | `MPI_Win_detach` waits for the engine if the attachment did | `handover` |
+| The same, after a rank had mapped another tile at the same address | A new region was first looked up in the survey before | A region is looked up only in a survey that began after it | `remap` |
+| A reported tile was lent to a neighbour, which put the same value there and gave it back. The range had flags 0, so a rollback would undo a saved put | Nothing followed the tile while it was detached. The first fault often hid this one | Shared memory that is detached under an open report counts as exposed until the reports are retired | `redone` |
+
+The first two erred on the safe side, but the manual's repair then rolls nothing back. Each form failed in 3 runs of 3 before the fix.
+
+**Cost.** Detaching shared memory takes an exchange with the engine, but no survey. Before Linux 6.11 so does detaching any memory that is not from the library. It was not timed.

@@ -1,0 +1,113 @@
+// mpiexec -n 4 --machines 2. Ranks attach tiles of a shared file, but never the same one at once.
+// An origin dies with an unflushed put in the target's tile.
+//   handover  Before that, the target had the neighbour's tile. The range must have flags 0
+//   remap     The same, but each of the two had the other's tile at the same address
+//   redone    After that, the neighbour has the tile for a while and puts the same value there.
+//             The range must not have flags 0
+#include <fcntl.h>
+#include <mpi-ext.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+enum { kTarget, kNeighbour, kOrigin, kRepairer, kPage = 4096 };
+static const long kValue = 111;
+static int rank, file;
+static MPI_Win win;
+
+static long* take(int tile, long* place) {
+  const int flags = MAP_SHARED | (place != NULL ? MAP_FIXED : 0);
+  place = mmap(place, kPage, PROT_READ | PROT_WRITE, flags, file, (off_t)tile * kPage);
+  MPI_Win_attach(win, place, kPage);
+  return place;
+}
+
+// An attachment makes the engine read all earlier changes.
+static void show_engine(void) { MPI_Win_detach(win, take(2 + rank, NULL)); }
+
+static void lock(int target) {
+  int count;
+  if (MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, win) != MPI_SUCCESS)
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, win);
+  MPIX_Win_reclaim_count(win, target, &count);
+}
+
+static void tell(int other) { MPI_Send(NULL, 0, MPI_INT, other, 0, MPI_COMM_WORLD); }
+static void hear(int other) {
+  MPI_Recv(NULL, 0, MPI_INT, other, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+}
+
+// The target ends up with tile 1.
+static long* swap_tiles(int both) {
+  long* tile = NULL;
+  if (rank == kTarget || (rank == kNeighbour && both))
+    tile = take(rank, NULL), MPI_Win_detach(win, tile);
+  if (rank <= kNeighbour && both) show_engine();
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == kNeighbour) tile = take(0, tile);
+  MPI_Barrier(MPI_COMM_WORLD);
+  return rank == kTarget ? take(1, tile) : tile;
+}
+
+static void lend_and_redo(long* tile) {
+  if (rank == kTarget) {
+    hear(kOrigin);
+    lock(kTarget), MPI_Win_unlock(kTarget, win);
+    MPI_Win_detach(win, tile), show_engine();
+    tell(kNeighbour), hear(kNeighbour);
+    MPI_Win_attach(win, tile, kPage);
+    tell(kRepairer);
+  } else if (rank == kNeighbour) {
+    hear(kTarget);
+    tile = take(1, NULL);
+    lock(kNeighbour);
+    MPI_Put(&kValue, 1, MPI_LONG, kNeighbour, (MPI_Aint)tile, 1, MPI_LONG, win);
+    MPI_Win_unlock(kNeighbour, win);
+    MPI_Win_detach(win, tile), show_engine();
+    tell(kTarget);
+  } else {
+    hear(kTarget);
+  }
+}
+
+int main(int argc, char** argv) {
+  const int is_redone = strcmp(argv[1], "redone") == 0;
+  int ok = 1;
+  MPI_Init(&argc, &argv);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  file = open("tiles", O_RDWR | O_CREAT, 0600);
+  if (ftruncate(file, 4L * kPage) != 0) MPI_Abort(MPI_COMM_WORLD, 2);
+  MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_WORLD, &win);
+  MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
+  long* tile = NULL;
+  if (!is_redone) {
+    tile = swap_tiles(strcmp(argv[1], "remap") == 0);
+  } else if (rank == kTarget) {
+    tile = take(1, NULL);
+  }
+  MPI_Aint place = (MPI_Aint)tile, offset, length;
+  MPI_Bcast(&place, 1, MPI_AINT, kTarget, MPI_COMM_WORLD);
+  if (rank == kOrigin) {
+    lock(kTarget);
+    MPI_Put(&kValue, 1, MPI_LONG, kTarget, place, 1, MPI_LONG, win);
+  }
+  while (rank == kTarget && *(volatile long*)tile != kValue) usleep(1000);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == kOrigin) raise(SIGKILL);
+  if (is_redone) lend_and_redo(tile);
+  if (rank == kRepairer) {
+    int flags = -1;
+    lock(kTarget);
+    const int error = MPIX_Win_reclaim_ranges(win, kTarget, 0, 1, &offset, &length, &flags);
+    MPI_Win_unlock(kTarget, win);
+    ok = error == MPI_SUCCESS && flags == (is_redone ? MPIX_RANGE_DIRECT : 0);
+    printf("RESULT name=handed_tile ok=%d error=%d flags=%d\n", ok, error, flags);
+  }
+  MPI_Win_free(&win);
+  MPI_Finalize();
+  return !ok;
+}
