@@ -14,7 +14,8 @@ namespace {
 // Until the next survey, the engine takes a newly attached file for memory and waits for its disk.
 TEST(Surveyor, RestsOnlyBrieflyAfterManySurveysThatCouldNotWait) {
   Surveyor surveyor;
-  for (const Time end = read_clock() + 200ms; read_clock() < end;) surveyor.survey(getpid());
+  for (const Time end = read_clock() + 200ms; read_clock() < end;)
+    ASSERT_TRUE(surveyor.survey(getpid()));
   std::this_thread::sleep_for(150ms);
   EXPECT_TRUE(surveyor.has_time());
 }

@@ -50,10 +50,11 @@ bool is_write_protected(pid_t thread, const Stretch& addresses) {
   return false;
 }
 
-void FilePages::survey(pid_t thread) {
+bool FilePages::survey(pid_t thread) {
   parts_.clear();
   shared_.clear();
   std::ifstream maps(proc_folder(thread) + "/maps");
+  if (maps.peek() == EOF) return false;
   for (std::string line; std::getline(maps, line);) {
     const std::size_t path = line.find('/');
     const bool on_disk =
@@ -65,6 +66,7 @@ void FilePages::survey(pid_t thread) {
       parts_.emplace(addresses.end, Part{static_cast<std::uint64_t>(addresses.begin), is_shared});
     if (is_shared) shared_.emplace(addresses.end, Shared{addresses, place});
   }
+  return !maps.bad();
 }
 
 std::vector<FilePages::Shared> FilePages::shared_among(const Stretch& addresses) const {

@@ -25,8 +25,8 @@ class FilePages {
     FilePlace place;  // of the first
   };
 
-  // Reads /proc.
-  void survey(pid_t thread);
+  // Reads /proc. Returns whether it could, which it cannot through a thread that has ended.
+  bool survey(pid_t thread);
   // Takes over what that one found on disks.
   void copy_files_of(const FilePages& other) { parts_ = other.parts_; }
   // The shared mappings that meet these addresses, each cut down to them.

@@ -31,16 +31,19 @@ bool Surveyor::has_time() {
   return read_clock() >= rests_until_;
 }
 
-void Surveyor::survey(pid_t thread) {
+bool Surveyor::survey(pid_t thread) {
   const std::lock_guard lock(mutex_);
   const Time began = read_clock();
-  for (auto& [count, changes] : changes_) changes = *count;
+  auto counted = changes_;
+  for (auto& [count, changes] : counted) changes = *count;
   auto pages = std::make_shared<FilePages>();
-  pages->survey(thread);
+  if (!pages->survey(thread)) return false;
+  changes_ = std::move(counted);
   pages_ = std::move(pages);
   const Time ended = read_clock();
   rests_until_ = std::min(std::max(rests_until_, began - kLongestRest) + 10 * (ended - began),
                           ended + kLongestRest);
+  return true;
 }
 
 }  // namespace tidelock::engine

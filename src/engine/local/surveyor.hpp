@@ -23,7 +23,8 @@ class Surveyor {
   Survey latest(const Count& count);
   // Whether surveys have lately taken under a tenth of the time, or none was made for 100 ms.
   bool has_time();
-  void survey(pid_t thread);
+  // One that fails changes nothing.
+  bool survey(pid_t thread);
 
  private:
   Mutex mutex_;

@@ -130,12 +130,22 @@ ProcessMemory::ProcessMemory(Gates& gates, Exposures& exposures, RankPort& owner
   check({});  // the system may refuse to let any byte be read
   if (size == 0) return;
   FilePages survey;
-  survey.survey(thread_);
+  read_mappings([&](pid_t thread) { return survey.survey(thread); });
   take_files_from(survey);
   for (const Run& end : {Run{0, 1}, Run{size - 1, 1}}) {
     if (!files_.meet(address + end.offset, address + end.offset + 1)) check({&end, 1});
   }
   expose(survey, addresses_of(address, size));
+}
+
+void ProcessMemory::read_mappings(const std::function<bool(pid_t thread)>& read) {
+  const auto find_thread = [&] {
+    return copy_by_calls({}, nullptr, false).result == Result::kDone;
+  };
+  for (pid_t failed = 0; find_thread() && thread_ != failed;) {
+    failed = thread_;
+    if (read(failed)) return;
+  }
 }
 
 void ProcessMemory::expose(const FilePages& survey, const Stretch& addresses) {

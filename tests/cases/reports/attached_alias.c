@@ -5,12 +5,15 @@
 //   asserted  it is not, but the window has mpix_assert_no_outside_news
 //   dynamic   rank 0 attaches its page too
 //   unmapped  rank 1 detaches and unmaps the page after its store
+//   orphaned  rank 1's main thread ends after it has made that window, and another goes on
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi-ext.h>
 #include <mpi.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -18,6 +21,10 @@
 enum { kTarget, kNeighbour, kLocalOrigin, kFarOrigin, kRepairer, kPage = 4096 };
 static const long kOriginal = 0, kUnflushed = 111, kSaved = 222;
 static char** words;
+static int rank, origin;
+static long* page;
+static MPI_Aint place;
+static MPI_Win win, alias;
 
 static int has(const char* word) {
   for (char** each = words; *each; ++each)
@@ -37,9 +44,7 @@ static long* map_common_page(void) {
   return mmap(NULL, kPage, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
 }
 
-static void store_through_alias(long* page) {
-  MPI_Win alias;
-  MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_SELF, &alias);
+static void store_through_alias(void) {
   MPI_Win_attach(alias, page, sizeof *page);
   while (*(volatile long*)page != kUnflushed) usleep(1000);
   MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, alias);
@@ -48,7 +53,7 @@ static void store_through_alias(long* page) {
   if (has("unmapped")) MPI_Win_detach(alias, page), munmap(page, kPage);
 }
 
-static int repair(MPI_Win win, MPI_Aint place) {
+static int repair(void) {
   int count = 0, flags = -1;
   long value = -1;
   MPI_Aint offset, length;
@@ -65,17 +70,36 @@ static int repair(MPI_Win win, MPI_Aint place) {
   return ok;
 }
 
+static void* play(void* unused) {
+  char byte;
+  // The process's own entry in /proc lists no mappings once its main thread has ended.
+  for (ssize_t got = rank == kNeighbour && has("orphaned"); got > 0; usleep(1000)) {
+    const int maps = open("/proc/self/maps", O_RDONLY);
+    got = read(maps, &byte, 1);
+    close(maps);
+  }
+  if (rank == origin) {
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, win);
+    MPI_Put(&kUnflushed, 1, MPI_LONG, kTarget, place, 1, MPI_LONG, win);
+  }
+  if (rank == kNeighbour) store_through_alias();
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == origin) raise(SIGKILL);
+  const int ok = rank != kRepairer || repair();
+  MPI_Finalize();
+  exit(!ok);
+}
+
 int main(int argc, char** argv) {
-  int rank;
-  MPI_Aint place = 0;
   MPI_Info info;
-  MPI_Win win;
+  pthread_t thread;
   words = argv + 1;
-  const int origin = has("local") && !has("control") ? kLocalOrigin : kFarOrigin;
-  MPI_Init(&argc, &argv);
+  origin = has("local") && !has("control") ? kLocalOrigin : kFarOrigin;
+  MPI_Init_thread(&argc, &argv, has("orphaned") ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE,
+                  &(int){0});
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  long* page = map_common_page();
+  page = map_common_page();
   MPI_Info_create(&info);
   if (has("asserted") && !has("control")) MPI_Info_set(info, "mpix_assert_no_outside_news", "true");
   if (has("dynamic")) {
@@ -88,14 +112,8 @@ int main(int argc, char** argv) {
   }
   MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
   MPI_Barrier(MPI_COMM_WORLD);
-  if (rank == origin) {
-    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, win);
-    MPI_Put(&kUnflushed, 1, MPI_LONG, kTarget, place, 1, MPI_LONG, win);
-  }
-  if (rank == kNeighbour) store_through_alias(page);
-  MPI_Barrier(MPI_COMM_WORLD);
-  if (rank == origin) raise(SIGKILL);
-  const int ok = rank != kRepairer || repair(win, place);
-  MPI_Finalize();
-  return !ok;
+  if (rank == kNeighbour) MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_SELF, &alias);
+  if (rank != kNeighbour || !has("orphaned")) play(NULL);
+  pthread_create(&thread, NULL, play, NULL);
+  pthread_exit(NULL);
 }
