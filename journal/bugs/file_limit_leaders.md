@@ -10,7 +10,7 @@
 
 **What remains.** Room that a process outside the window holds, or a dead one, is out of reach, and so is a stretch that two ranks hold in parts. A list in the machine's shared page would have to stay whole when a rank dies while changing it.
 
-A tester (a model) showed that this takes only a plain ensemble: with 1 GiB, 30 of 40 members were done that each made and freed a window of 16 MiB. `windows/members_freed_windows` is expected to fail. The engine could keep the list, since it now hears of each block; that was not tried.
+A tester (a model) showed that this takes only a plain ensemble: with 1 GiB, 30 of 40 members were done that each made and freed a window of 16 MiB. That is [fixed](#room-that-is-left-at-the-end).
 
 **Cost.** Two more collectives, only where the call would have failed.
 
@@ -19,3 +19,12 @@ A tester (a model) showed that this takes only a plain ensemble: with 1 GiB, 30 
 **An attempt that was undone.** `e7f40101` kept freed room in [one list for the machine](../paths/shared-freed-room.patch), which passed these cases. A tester (a model) then ran out of room with windows that took 16% of the limit, and no fault.
 By reading, a rank that frees takes the neighbouring room out of the list while it merges, so another rank takes fresh room meanwhile. Rank 0 may also give room back after another rank's `MPI_Win_free` has returned.
 A next attempt must keep room visible at every step. `windows/freed_room_race` guards against the first fault.
+
+## Room that is left at the end
+
+The private lists stay, so the ranks of one world use their room as before. `MPI_Finalize` moves a rank's list into the machine's page, where a later rank looks after its own list and before it takes fresh room.
+A merge makes the longer neighbour grow in its place, so only the shorter one is out of sight for a moment.
+
+That mends `windows/members_freed_windows`, and `LeftRoom`'s unit tests race four threads. Room is still lost if its rank dies or never frees the window, and is out of reach while its rank runs outside the new window (`windows/file_limit_leaders-outside`).
+
+**Cost.** A look at 512 words for each shared or dynamic window. The room can now go to another member, so a forked child that writes to a window after its parent has freed it can hurt a stranger, under such a limit only.

@@ -14,6 +14,7 @@
 #include "wire/gate.hpp"
 #include "wire/health.hpp"
 #include "wire/intent.hpp"
+#include "wire/left_room.hpp"
 #include "wire/life_sign.hpp"
 #include "wire/local_ring.hpp"
 #include "wire/traffic.hpp"
@@ -73,6 +74,7 @@ struct MachinePage {
   std::array<WorkerState, kMostWorkers> workers;
   HealthTable health;
   EarlyTerms early;
+  LeftRoom left_room;
 
   // Takes whole pages of the shared heap, for good.
   std::optional<std::uint64_t> take_shared(std::uint64_t bytes) {

@@ -47,6 +47,8 @@ std::optional<std::uint64_t> take_shared(std::uint64_t pages) {
     if (start == end) given_back.erase(offset + pages);
     return offset;
   }
+  if (const auto first = channel.page->left_room.take(pages / page_bytes()))
+    return channel.page->heaps.shared_start + *first * page_bytes();
   return channel.page->take_shared(pages);
 }
 
@@ -102,6 +104,13 @@ void Block::give_back(std::uint64_t offset, std::int64_t bytes) {
   if (const auto before = given_back.extract(offset)) offset = before.mapped();
   const auto after = given_back.upper_bound(end);
   given_back[after != given_back.end() && after->second == end ? after->first : end] = offset;
+}
+
+void Block::leave_freed_room() {
+  for (const auto& [end, start] : std::exchange(given_back, {})) {
+    channel.page->left_room.leave((start - channel.page->heaps.shared_start) / page_bytes(),
+                                  (end - start) / page_bytes());
+  }
 }
 
 bool Block::has_freed_room(std::int64_t bytes) {

@@ -28,6 +28,8 @@ class Block {
   static bool are_offsets_scarce();
   // Lets this rank reserve these shared bytes again. Nobody may have a Block of them any more.
   static void give_back(std::uint64_t offset, std::int64_t bytes);
+  // Leaves all that it has given back to the machine's other ranks.
+  static void leave_freed_room();
   // Whether this rank could reserve so much of what it has given back.
   static bool has_freed_room(std::int64_t bytes);
   // The arena offset of [address, address + bytes), if one of this process's Blocks holds it.

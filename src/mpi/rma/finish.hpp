@@ -3,7 +3,8 @@
 
 namespace tidelock::mpi::rma {
 
-// Releases the locks that the program still holds, so that no other rank waits for them.
+// Releases the locks that the program still holds, so that no other rank waits for them. Leaves the
+// room of its freed windows to later ranks.
 void finish();
 
 }  // namespace tidelock::mpi::rma

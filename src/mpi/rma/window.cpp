@@ -104,6 +104,7 @@ void finish() {
   windows.for_each([&](MPI_Win, Window& window) { leaves_report |= window.would_leave_report(); });
   if (leaves_report) windows.for_each([](MPI_Win, Window& window) { window.let_records_arrive(); });
   windows.for_each([](MPI_Win, Window& window) { window.close_all(); });
+  memory::Block::leave_freed_room();
 }
 
 }  // namespace tidelock::mpi::rma
