@@ -53,20 +53,21 @@ With one word reported, every share was between 0.92 and 1.19, before and after.
 | A store was missed if half of the region had been attached again, or if the region was detached at the filing | A piece that could not be read was passed over, or never made | Such a piece spoils the report once any of it is attached |
 
 Reusing any recent comparison would also help ranks whose `MPI_Win_lock` waits for the grant, as under `MPI_THREAD_MULTIPLE`. But it would miss a store with no lock that came before the count, so those ranks still pay for one each.
-Dating a count by its lock has the same fault, since the rank can hear of such a store through a file between the two calls. A lazy lock in a process with one thread would mend only the test, `cases/reports/slow_count-threads`. Neither was built.
+Dating a count by its lock has the same fault, since the rank can hear of such a store through a file between the two calls. That was built and undone. The last of 126 ranks in `cases/reports/slow_count-threads` waited 1.8 s. But a store between a rank's grant and its count was missed if the owner had counted meanwhile, and the range had flags 0.
+A lazy lock in a process with one thread would mend only the test, and was not built.
 Comparing in `MPIX_Win_reclaim_ranges` would make that call communicate.
 
 ## What no digest can see
 
 A store of the value that is there leaves memory as it was. Only write protection would show it, and that makes system calls fail on those pages, such as a `read` into the window. So `cases/reports/store_after_report-same` stays expected to fail, and the manual has it as a limit. So is a store that comes before the digest with no lock to wait for it.
 
-That is a proof about digests, and not about every runtime. Take two runs in which the owner stores a word's own value, once inside a range and once beside it on the same page. They make the same calls, and leave the same bytes and the same page tables. These ways round it were weighed, and none was built:
+That is a proof about digests, and not about every runtime. Take two runs in which the owner stores a word's own value, once inside a range and once beside it on the same page. They make the same calls, and leave the same bytes and the same page tables. These ways round it were weighed, and two were built and undone:
 
 | Way | Why not |
 |---|---|
 | The kernel's dirty bits, which fail no system call | They are the same in both runs. So a harmless store beside a range would spoil its report |
-| Spoil a report whenever its owner has had the lock | The same, and for an owner that only reads |
+| Spoil a report whenever its owner has had the lock | Built. It mends `store_after_report-same`, and spoils true reports in 7 of the 25 other cases that were run, such as `watched_repair` and `store_in_long_report`. Their owners take the lock and leave the ranges alone |
 | The processor's watchpoints | They tell the runs apart, but x86 has four, of 8 bytes each |
-| Protect the pages, and step through each store | It tells them apart, but not a store by the kernel, whose system call fails |
+| Protect the pages, and step through each store | Built as a small program on x86. It tells them apart, at 25 µs for each store to the page. It missed a store of 16 bytes that began before the range, since a fault names one address. A `read` into bytes beside the range failed with `EFAULT` |
 
 **Tests.** `unit/digest_test.cpp` checks 200 random histories against a model. `cases/reports/plain_store`, `store_in_long_report`, `slow_detach`, `slow_count`, `watched_repair`, `reused_region` and `busy_neighbours` run real processes. The simulator, whose ranks never store, requires that no report is ever spoiled.

@@ -22,4 +22,4 @@
 
 **Tests.** `cases/local/store_after_report`, whose variant `same` is expected to fail; `cases/epochs/torn_copy`, `cases/epochs/pulled_halo`.
 
-**Since replaced** by [digests in the engine](../report-digests.md), which close all of the above but the store of the same value.
+**Since replaced** by [digests in the engine](../report-digests.md), which close all of the above but the store of the same value. That page has the two attempts at it, which failed.

@@ -35,7 +35,7 @@ class Regions {
   std::uint64_t offset_;
   memory::Block block_;
   protocol::Bounds attached_{0};
-  std::set<const void*> shared_;  // perhaps
+  std::set<const void*> shared_;      // perhaps
   std::multiset<const void*> empty_;  // they overlap nothing, and the engine need not know them
 };
 
