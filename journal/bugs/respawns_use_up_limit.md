@@ -10,7 +10,7 @@ It is fixed for ensembles, and **open** for respawns.
 
 **Fix.** Where offsets are scarce, a mailbox goes to a later rank once its whole family has ended.
 
-**What remains.** A respawned rank's family lives on, and a survivor that is stopped in a send may still write to the old mailbox. Reuse would put that into a stranger's. Survivors would have to tell the engine that they have unmapped it, which was not tried.
+**What remains.** A respawned rank's family lives on, and a survivor that is stopped in a send may still write to the old mailbox. Reuse would put that into a stranger's. Survivors would have to tell the engine that they have unmapped it, which was not tried. Nor would it be enough: a survivor drops a dead neighbour's mailbox only when it meets the slot's next rank, so one that computes keeps it for as long as it likes.
 
 **Cost.** None without a limit.
 
