@@ -28,3 +28,6 @@ A merge makes the longer neighbour grow in its place, so only the shorter one is
 That mends `windows/members_freed_windows`, and `LeftRoom`'s unit tests race four threads. Room is still lost if its rank dies or never frees the window, and is out of reach while its rank runs outside the new window (`windows/file_limit_leaders-outside`).
 
 **Cost.** A look at 512 words for each shared or dynamic window. The room can now go to another member, so a forked child that writes to a window after its parent has freed it can hurt a stranger, under such a limit only.
+
+**A second attempt that was undone.** With that list, every free left its room to the machine at once. `file_limit_leaders-outside` then held.
+But four ranks that each kept making and freeing a window of their own, of 40, 80, 120 and 160 MiB under 1 GiB, ran out of room in round 99, where the private lists last for all 3,000. A small window takes a part of the room that a large one has just freed.

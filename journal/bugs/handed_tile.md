@@ -10,4 +10,4 @@
 
 The first two erred on the safe side, but the manual's repair then rolls nothing back. Each form failed in 3 runs of 3 before the fix.
 
-**Cost.** Detaching shared memory takes an exchange with the engine, but no survey. Before Linux 6.11 so does detaching any memory that is not from the library. It was not timed.
+**Cost.** Detaching shared memory takes an exchange with the engine, but no survey. Before Linux 6.11 so does detaching any memory that is not from the library. In three runs of 2,000 rounds, a detachment took 2 to 6 µs in place of under 1. With three threads it took about 100 µs, since it waits behind the surveys for the others' attachments.
