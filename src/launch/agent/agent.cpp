@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
@@ -18,6 +19,7 @@
 #include "launch/link/job_end_probe.hpp"
 #include "launch/link/output_state.hpp"
 #include "launch/link/pbs.hpp"
+#include "launch/machine/attempt_strays.hpp"
 #include "launch/machine/event_recorder.hpp"
 #include "launch/plan/host_identity.hpp"
 #include "launch/plan/ip_version.hpp"
@@ -229,6 +231,7 @@ class Agent {
     const Time limit = std::max(from_seconds(plan_.limits.linger_s), kTurn);
     linger(succeeded ? limit : std::min(limit, kShortLinger), succeeded && limit > kTurn,
            Leftovers::any);
+    if (succeeded && plan_.limits.linger_s > 0) note_struck_leftovers(outcome);
     Leftovers leftovers;
     linger(kShortLinger, true, [&] { return leftovers.kill_all_but_readers(); });
     const bool cut_readers = leftovers.kill_all();
@@ -244,6 +247,17 @@ class Agent {
     Json record = new_record(plan_, "leftovers_killed", self_, self_);
     record["cause"] = list_names({leftovers.killed().begin(), leftovers.killed().end()});
     uplink_.publish("events", {{"records", Json::array({record})}});
+  }
+
+  void note_struck_leftovers(Json& outcome) {
+    linger(kSignalLag, false, [this] { return shared_signals_.may_yet_find(); });
+    const int signal = shared_signals_.find();
+    if (signal == 0) return;
+    outcome["flaw"] = {
+        {"status", 1},
+        {"reason",
+         formatted("output may be lost: on {}, a process that a rank left running {}",
+                   plan_.hosts[self_].name, describe_wait_status(W_EXITCODE(0, signal)))}};
   }
 
   // A rank that failed has been judged already, and its program may well have come late.
@@ -474,6 +488,7 @@ class Agent {
 
   // A scheduler that drains this host, or its shutdown, must cost the job only this machine.
   void on_signal(int signal) {
+    shared_signals_.received(signal);
     if (signal == SIGINT && stands_for_step()) return on_steps_signal(signal);
     const bool in_step = !plan_.srun_tasks.empty() || is_step_of_launcher();
     if (signal == SIGINT && in_step) return;  // scancel's
@@ -484,6 +499,7 @@ class Agent {
     }
     child_changed_ = true;
     reap_children([this](pid_t pid, int wait_status) {
+      if (engine_ && engine_->ended()) shared_signals_.leftover_ended(wait_status);
       if (engine_) engine_->child_changed(pid, wait_status);
     });
   }
@@ -495,6 +511,7 @@ class Agent {
   RunningClock clock_{read_clock, kBeatInterval};
   Signals signals_;
   std::optional<Signals> step_signals_;
+  SharedSignals shared_signals_;
   Uplink uplink_;
   JobEndProbe job_end_;
   OtherShares others_;

@@ -27,12 +27,6 @@ constexpr Time kWrapperGrace = 40ms;
 constexpr Time kWarningGrace = 1s;
 constexpr Time kTerminateGrace = 1s;
 
-// Shells report a child's death by a signal as 128 plus the signal.
-int unwrap(int wait_status) {
-  const int code = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : 0;
-  return code > 128 && code < 128 + NSIG ? W_EXITCODE(0, code - 128) : wait_status;
-}
-
 // A process and its descendants. Each is stopped first, or it could fork one that is missed.
 std::vector<pid_t> stop_family(pid_t root) {
   std::vector<pid_t> family;
@@ -190,7 +184,7 @@ void RankProcesses::conclude(Process& process, int wait_status) {
   forget_inner(process);
   if (process.inner != 0 && !engine_->rank_has_left(process.rank)) {
     wait_status = wait_status_of(process.inner_watch)
-                      .value_or(process.wait_status.value_or(unwrap(wait_status)));
+                      .value_or(process.wait_status.value_or(unwrap_wait_status(wait_status)));
   } else if (process.inner != 0 && is_ensemble_) {
     // No script's status makes a member done whose model died as it wrote its results.
     const int own = wait_status_of(process.inner_watch).value_or(process.wait_status.value_or(0));

@@ -128,6 +128,11 @@ std::vector<char*> c_strings(const Strings& strings) {
   return pointers;
 }
 
+int unwrap_wait_status(int wait_status) {
+  const int code = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : 0;
+  return code > 128 && code < 128 + NSIG ? W_EXITCODE(0, code - 128) : wait_status;
+}
+
 std::string describe_wait_status(int wait_status) {
   if (!WIFSIGNALED(wait_status)) {
     return formatted("exited with status {}", WEXITSTATUS(wait_status));

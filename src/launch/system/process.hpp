@@ -17,6 +17,8 @@ Strings own_environment();
 std::vector<char*> c_strings(const Strings& strings);
 // "was killed by signal 9 (Killed)" or "exited with status 3".
 std::string describe_wait_status(int wait_status);
+// Shells report a child's death by a signal as 128 plus the signal.
+int unwrap_wait_status(int wait_status);
 
 // Runs `body` in a child that exits with its result. The child keeps the standard descriptors,
 // those inherited from outside this program, and `keep`; and it leads a new process group.
