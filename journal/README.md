@@ -146,7 +146,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 |---|---|
 | [05-baseline](05-baseline.md) | The first commit that did the whole job |
 | [benchmark-fairness](benchmark-fairness.md) | Configuring the other MPIs fairly |
-| [figures-beside-releases](figures-beside-releases.md) | The runs behind the manual's comparison with them, and which rows are slower than 0.4.0 |
+| [figures-beside-releases](figures-beside-releases.md) | An earlier comparison with them, and which rows were slower than 0.4.0 |
+| [figures-after-the-fixes](figures-after-the-fixes.md) | The runs behind the manual's comparison with the peers |
 | [figures](figures.md) | That comparison before the fixes of 0.2.0 |
 | [figures-before](figures-before.md) | Earlier figures for that comparison |
 | [speed](speed.md) | What went wrong in taking those |

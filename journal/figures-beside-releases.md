@@ -1,7 +1,7 @@
 # 0.5.0 beside its peers and two releases
 
 **Problem.** The page of figures compared a commit before 0.2.0 with the peers, and 0.4.0 only with its predecessor. Most rows set no error handler, although the main job does. Several rows were suspected of being over a tenth slower than 0.4.0, which counts as a fault.
-This entry has the runs behind [the present page](../docs/performance.md). The earlier figures are in [figures.md](figures.md) and [cost-of-the-fixes.md](cost-of-the-fixes.md).
+This entry has the runs behind that page until they were [timed again](figures-after-the-fixes.md). The earlier figures are in [figures.md](figures.md) and [cost-of-the-fixes.md](cost-of-the-fixes.md).
 
 ## Method
 
