@@ -23,7 +23,12 @@ Let the only survivor hold a second copy. It receives the same records whether t
 Two ways round that were built, and each made the case pass. Trusting the copy restored a save that had been replaced (`TrustsNoHolderThatASaveMayHavePassedOver`). Making every save wait for the holder as well broke the promise that it does not (`SavesWithoutASilentPartner`).
 A lease on being sure was not built. It would cost each holder a steady exchange with its registrars, and would still lose the copy after a cut.
 
-For the same reason, survivors that were all out of reach from an unwritten save until its loss cannot know of it.
+For the same reason, survivors that were all out of reach from an unwritten save until its loss cannot know of it. Take two runs, in both of which all other machines crash, and the survivor then finishes.
+In one, nothing is saved in the last seconds. In the other, a save gives up on the survivor, whose streams are held up, and is lost unwritten. The survivor receives the same in both, so it gives both the same status.
+The first is a job that has survived, and is promised 0. The second has lost a save, and is promised 1. Only a save that waited for every machine could keep both promises.
+
+Giving 1 whenever the losses could have hidden a save was built, by counting the machines that were lost before the last writes too.
+It failed a job that lost seven of eight machines after a sync, then saved again and had that save on disk. It also failed `test_no_restore_goes_back_while_every_machine_is_replaced`, which loses nothing.
 
 ## Cost
 

@@ -13,7 +13,7 @@ Each open bug should have a test that is expected to fail. A model went through 
 | Joins replay the history, which engines keep | `test_costs.py` | It needs [a snapshot](../costs-that-grow.md) |
 | An ensemble's folder hangs on its first machine | `test_losses.py` | The lead passes on only for silence. It would need news that a machine cannot record |
 | An attempt's output finds the disk full | `test_losses.py` | Blaming the folder closes the machine's slots for good, so a disk that is full for a moment would end the run |
-| `killall mpiexec model` | `signals/term_by_two_names` | The witness would have to bear the model's name |
+| `killall mpiexec model` | `signals/term_by_two_names` | The witness would have to [bear the model's name](term_by_two_names.md) |
 | Counting a long report, with threads | `reports/slow_count-threads` | No fix was tried |
 | An engine with checkpoints is killed first | `launch/oom_order-saved` | The copies [are really its own](oom_order.md) |
 | Joins in a burst of delay | `test_joins.py` | See below |
