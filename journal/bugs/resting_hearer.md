@@ -16,7 +16,7 @@ Found by a tester (a model).
 | A thread in each rank | Every call would need a lock, and a stopped rank would still hold the others up |
 | Give the engine a result only after a failure | The rank may have returned before the failure |
 
-**Still open,** by reading. `MPIX_Comm_replace` and `MPIX_Comm_spare` have [a protocol of their own](../spares.md), in which spares also ask members for an outcome. A death in its last round still leaves that wait.
+`MPIX_Comm_replace` and `MPIX_Comm_spare` have a protocol of their own, which [was fixed later](last_round.md).
 
 **Cost.** In a communicator of three or more, each agreement adds a record to the rank's outbox. The engine holds a copy of each communicator's latest result for each rank. `MPIX_Comm_agree` among three ranks took 2.2 µs in place of 1.8 on one machine, and 18.5 in place of 16.1 on three. Those are medians of three alternating runs on a busy host.
 The first form took 5.3 and 29 µs, because the record kept the worker polling and ended the series of early copies.

@@ -10,6 +10,8 @@
 #include <random>
 #include <set>
 
+#include "protocol/agreement/result_keeper.hpp"
+
 namespace tidelock::protocol::spares {
 namespace {
 
@@ -19,8 +21,9 @@ struct Script {
   int groups = 2;
   int group_size = 3;
   int spares = 3;
-  int dead_in_each = 1;  // from the start
-  int calls = 2;         // replacements that each group makes, one after another
+  int dead_in_each = 1;   // from the start
+  int calls = 2;          // replacements that each group makes, one after another
+  bool computes = false;  // after each call, a rank reads nothing until all else has happened
 };
 
 class Job {
@@ -56,7 +59,7 @@ class Job {
       events_.pop_back();
       Node& node = nodes_[event.at];
       if (node.dead) continue;
-      if (node.silent) {
+      if (node.silent || (node.computing && !event.is_for_keeper)) {
         held_.push_back(event);
         continue;
       }
@@ -77,8 +80,21 @@ class Job {
   void wake(Rank victim) {
     nodes_[victim].silent = false;
     report(victim, Presence::kLive);
-    events_.insert(events_.end(), held_.begin(), held_.end());
-    held_.clear();
+    release_held();
+  }
+  // Once nothing is left to happen. Returns whether any rank was computing.
+  bool end_computing() {
+    bool any = false;
+    for (Node& node : nodes_) {
+      if (!std::exchange(node.computing, false) || node.dead) continue;
+      any = true;
+      for (const Node& other : nodes_) {
+        EXPECT_FALSE(!other.dead && waits_for_return_of(other, node))
+            << other.rank << " waits for " << node.rank;
+      }
+    }
+    release_held();
+    return any;
   }
 
   void expect_good_end() const {
@@ -116,6 +132,7 @@ class Job {
   struct Event {
     Rank at;
     std::function<void(Node&)> action;
+    bool is_for_keeper = false;
   };
   struct Mail {
     Letter letter;
@@ -150,6 +167,32 @@ class Job {
       ++job.sent[letter.kind];
       ballot.append_to(job.links_[{rank, to}].emplace_back(Mail{letter}).ballot);
       job.events_.push_back({to, [from = rank](Node& node) { node.receive_from(from); }});
+    }
+    void note_series(wire::SeriesName series, bool is_open) override {
+      keeper.note({series, is_open}, answer());
+    }
+    void leave_with_keeper(wire::SeriesName series, const Letter& letter,
+                           const Ballot& ballot) override {
+      std::vector<std::byte> bytes(sizeof letter);
+      wire::put(bytes.data(), letter);
+      ballot.append_to(bytes);
+      keeper.keep({series, letter.attempt.round, wire::ResultPiece::kLast}, bytes, answer());
+    }
+    void ask_keeper(Rank of, wire::SeriesName series, std::uint64_t round) override {
+      const auto ask = [=, asker = rank](Node& node) {
+        node.keeper.ask(asker, {series, round}, node.answer());
+      };
+      job.events_.push_back({of, ask, true});
+    }
+    // Answers do not keep their order with letters.
+    ResultKeeper::Send answer() {
+      return [this](Rank asker, const wire::ResultPiece& head, Bytes bytes) {
+        if (head.place != wire::ResultPiece::kLast) return;
+        const Letter letter = wire::take<Letter>(bytes).value();
+        job.events_.push_back({asker, [=, from = rank, ballot = Ballot::parse(bytes)](Node& node) {
+                                 if (!node.failed(from)) node.spares.receive(from, letter, ballot);
+                               }});
+      };
     }
     ContextId fresh_context() override { return ++job.contexts_; }
     bool revoked(ContextId) const override { return false; }
@@ -186,6 +229,8 @@ class Job {
     void follow() {
       if (replacing && !spares.replacement(comm).running()) {
         replacing = false;
+        computing = job.script_.computes;
+        last_call = {comm, calls_left};
         const std::optional<Plan>& plan = spares.replacement(comm).plan();
         std::vector<Rank>& result = job.results_[{comm, calls_left}][rank];
         if (plan) {
@@ -199,6 +244,7 @@ class Job {
         work();
       } else if (waiting && pool().state() != Pool::State::kWaiting) {
         waiting = false;
+        computing = job.script_.computes;
         if (pool().state() == Pool::State::kTaken) {
           join(pool().plan());
         } else {
@@ -237,12 +283,29 @@ class Job {
     std::map<Rank, std::uint32_t> heard;  // by its machine
     bool follows = false, caught_up = false;
     Spares spares{*this};
+    ResultKeeper keeper;
+    bool computing = false;
+    std::pair<ContextId, int> last_call;  // as in `results_`
     bool dead = false, silent = false, finalized = false, waiting = false, replacing = false;
     ContextId comm = 0;
     std::vector<Rank> group;
     int calls_left = 0;
     Rank closings = 0;
   };
+
+  bool waits_for_return_of(const Node& node, const Node& returned) const {
+    if (node.replacing) return returned.last_call == std::pair(node.comm, node.calls_left);
+    if (!node.waiting) return false;
+    const bool is_named = std::ranges::count(returned.group, node.rank) != 0 &&
+                          joined_.contains(returned.comm) &&
+                          !joined_.at(returned.comm).contains(node.rank);
+    return is_named || returned.closings > node.closings;
+  }
+
+  void release_held() {
+    events_.insert(events_.end(), held_.begin(), held_.end());
+    held_.clear();
+  }
 
   void tell_all(const std::function<void(Node&)>& news) {
     for (const Rank rank : everybody_) {
@@ -296,6 +359,19 @@ void at_each_step(const Script& script, unsigned seed,
 TEST(Spares, SurviveADeathAtEachStep) {
   for (unsigned seed = 0; seed < 3; ++seed)
     at_each_step({}, seed, [](Job& job, Rank victim) { job.kill(victim); });
+}
+
+TEST(Spares, NobodyWaitsForARankThatHasReturned) {
+  for (unsigned seed = 0; seed < 3000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const auto upto = [&](unsigned most) { return static_cast<int>(1 + random() % most); };
+    Job job({1, 3 + upto(9), upto(4), upto(4) - 1, upto(2), true}, seed);
+    do {
+      while (job.run(upto(150))) job.kill(random() % (1 + random() % job.size()));
+    } while (job.end_computing());
+    job.expect_good_end();
+  }
 }
 
 TEST(Spares, SurviveASilenceAtEachStep) {

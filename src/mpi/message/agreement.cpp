@@ -85,7 +85,7 @@ class Series final : Consensus::Host {
     advance();
   }
 
-  void receive_kept(Rank member, const wire::ResultPiece& head, Bytes piece) {
+  void receive_kept(Rank member, const wire::ResultPiece& head, Bytes whole) {
     if (!consensus_.voting() || head.round != consensus_.rounds_decided()) return;
     const AgreementFrame frame{.round = head.round,
                                .from = static_cast<Member>(members_->rank_of(member)),
@@ -96,10 +96,7 @@ class Series final : Consensus::Host {
       if (!round.ballot.closed.empty() && round.request != nullptr) receive(frame, Ballot{});
       return;
     }
-    std::vector<std::byte>& whole = kept_pieces_[member];
-    whole.insert(whole.end(), piece.begin(), piece.end());
-    if (head.place != wire::ResultPiece::kLast) return;
-    receive(frame, Ballot::parse(kept_pieces_.extract(member).mapped()));
+    receive(frame, Ballot::parse(whole));
   }
 
   std::vector<Rank> awaited() const {
@@ -133,7 +130,6 @@ class Series final : Consensus::Host {
 
   void leave_with_keeper(std::uint64_t round, const Ballot& decision) override {
     if (!needs_keeper()) return;
-    kept_pieces_.clear();
     std::vector<std::byte> bytes;
     decision.append_to(bytes);
     port::leave_result(name(), round, bytes);
@@ -207,7 +203,6 @@ class Series final : Consensus::Host {
   std::list<Round> rounds_;  // joined here and not finished, run one at a time
   bool voted_ = false;       // in the first of them
   bool closing_ = false;
-  std::map<Rank, std::vector<std::byte>> kept_pieces_;  // of answers in this round
 };
 
 namespace {
@@ -269,11 +264,10 @@ void agreements::on_frame(Rank source, Bytes frame) {
   dispatch(source, head, Ballot::parse(frame));
 }
 
-void agreements::on_kept_result(Rank member, Bytes body) {
-  const auto head = message::take_frame<wire::ResultPiece>(body);
+void agreements::on_kept_result(Rank member, const wire::ResultPiece& head, Bytes whole) {
   const auto series = all_series.find({head.name.context, head.name.series});
   if (series == all_series.end()) return;
-  series->second.receive_kept(member, head, body);
+  series->second.receive_kept(member, head, whole);
   if (series->second.over()) all_series.erase(series);
 }
 

@@ -7,6 +7,7 @@
 #include "mpi/comm/comm.hpp"
 #include "mpi/message/request.hpp"
 #include "protocol/agreement/ballot.hpp"
+#include "wire/kept_result.hpp"
 
 namespace tidelock::mpi {
 
@@ -21,7 +22,7 @@ using protocol::Member;
 Ballot agree(Comm& comm, std::uint64_t flags);
 
 // The agreements on a communicator form series, and all members join a series' rounds in one order.
-// Revoking the communicator ends every series but the first.
+// Revoking the communicator ends every series but the first. The spares use the next three numbers.
 inline constexpr std::uint64_t kRecoverySeries = 0;
 inline constexpr std::uint64_t kCreationSeries = 1;
 
@@ -51,7 +52,7 @@ class Agreement : public Request {
 namespace agreements {
 
 void on_frame(Rank source, Bytes frame);
-void on_kept_result(Rank member, Bytes body);
+void on_kept_result(Rank member, const wire::ResultPiece& head, Bytes whole);
 void on_news();
 // Forgets a communicator's decisions once every member has ended it and so cannot need them.
 void retire(ContextId context);

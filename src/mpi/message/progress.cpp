@@ -2,6 +2,7 @@
 #include "mpi/message/progress.hpp"
 
 #include <boost/intrusive/list.hpp>
+#include <map>
 #include <unordered_map>
 
 #include "mpi/message/agreement.hpp"
@@ -11,6 +12,7 @@
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
 #include "mpi/port/revoked.hpp"
+#include "protocol/spares/host.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -21,6 +23,7 @@ auto& cut_off_ranks = *new std::vector<Rank>;
 TaskList tasks;
 TaskList calling_tasks;  // those that may run the program's code
 auto& pieces = *new std::unordered_map<Rank, std::vector<std::byte>>;  // of each sender's frame
+auto& kept_pieces = *new std::map<std::pair<Rank, wire::SeriesName>, std::vector<std::byte>>;
 
 // Every task stays in the list, since another thread may come here while one of them is out.
 void advance_all(TaskList& list) {
@@ -45,6 +48,7 @@ void forget_failed_ranks() {
     sender.forget_peer(rank);
     receiver.forget_peer(rank);
     pieces.erase(rank);
+    std::erase_if(kept_pieces, [&](const auto& each) { return each.first.first == rank; });
   }
 }
 
@@ -125,7 +129,18 @@ class Dispatcher final : public port::Listener {
   }
 
   void on_kept_result(Rank member, Bytes body) override {
-    agreements::on_kept_result(member, body);
+    if (port::failed(member)) return;
+    const auto head = take_frame<wire::ResultPiece>(body);
+    const std::pair key{member, head.name};
+    std::vector<std::byte>& so_far = kept_pieces[key];
+    so_far.insert(so_far.end(), body.begin(), body.end());
+    if (head.place == wire::ResultPiece::kMoreFollow) return;
+    const std::vector<std::byte> whole = std::move(kept_pieces.extract(key).mapped());
+    if (!protocol::spares::is_series_of_letters(head.name)) {
+      agreements::on_kept_result(member, head, whole);
+    } else if (head.place == wire::ResultPiece::kLast) {
+      on_spares_frame(member, whole);
+    }
   }
 
   void on_news() override {
@@ -179,6 +194,8 @@ std::optional<Rank> first_cut_off(const Group& group) {
   }
   return std::nullopt;
 }
+
+bool has_calling_tasks() { return !calling_tasks.empty(); }
 
 void Task::schedule_with_callouts() {
   if (!is_linked()) calling_tasks.push_back(*this);

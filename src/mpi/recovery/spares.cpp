@@ -14,6 +14,7 @@
 #include "mpi/message/transfer.hpp"
 #include "mpi/message/word.hpp"
 #include "mpi/port/bulletin.hpp"
+#include "mpi/port/kept_results.hpp"
 #include "mpi/port/news.hpp"
 #include "mpi/port/waiting.hpp"
 
@@ -61,6 +62,17 @@ class Runner final : public Host, message::Task {
   }
   void send(Rank to, const Letter& letter, const Ballot& ballot) override {
     if (!port::failed(to)) message::send_ballot(to, SparesFrame{.letter = letter}, ballot);
+  }
+  void note_series(wire::SeriesName series, bool is_open) override {
+    port::note_series(series, is_open);
+  }
+  void leave_with_keeper(wire::SeriesName series, const Letter& letter,
+                         const Ballot& ballot) override {
+    port::leave_result(series, letter.attempt.round,
+                       message::framed(SparesFrame{.letter = letter}, ballot));
+  }
+  void ask_keeper(Rank of, wire::SeriesName series, std::uint64_t round) override {
+    port::ask_for_result(of, series, round);
   }
   void follow(ContextId pool) override { port::follow(pool); }
   void stop_following(ContextId pool) override { port::stop_following(pool); }

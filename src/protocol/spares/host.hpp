@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "protocol/agreement/consensus.hpp"
+#include "wire/kept_result.hpp"
 
 namespace tidelock::protocol::spares {
 
@@ -55,6 +56,14 @@ class Host {
   // Letters arrive in order, and none from a rank that its receiver knows to have failed.
   virtual void send(Rank to, const Letter& letter, const Ballot& ballot) = 0;
 
+  // A rank that has returned may read no more letters. So it leaves what it would answer with a
+  // keeper, which has the latest letter of each open series. Whoever turns to that rank after a
+  // failure asks its keeper too, and gets that letter once it is of the round that was asked for.
+  virtual void note_series(wire::SeriesName series, bool is_open) = 0;
+  virtual void leave_with_keeper(wire::SeriesName series, const Letter& letter,
+                                 const Ballot& ballot) = 0;
+  virtual void ask_keeper(Rank of, wire::SeriesName series, std::uint64_t round) = 0;
+
   // While a pool is followed, this rank hears its members' versions. The calls nest.
   virtual void follow(ContextId pool) = 0;
   virtual void stop_following(ContextId pool) = 0;
@@ -72,6 +81,14 @@ class Host {
  protected:
   ~Host() = default;
 };
+
+// A context's series. Those below these are its agreements'.
+inline wire::SeriesName planning_of(ContextId comm) { return {comm, 2}; }
+inline wire::SeriesName commits_of(ContextId comm) { return {comm, 3}; }
+inline wire::SeriesName closing_of(ContextId pool) { return {pool, 4}; }
+inline bool is_series_of_letters(wire::SeriesName name) {
+  return name >= planning_of(name.context) && name <= closing_of(name.context);
+}
 
 // Tells the plan's first spare from this place on.
 inline void commit_next(Host& host, Letter letter, const Plan& plan, std::size_t from) {

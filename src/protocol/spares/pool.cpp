@@ -12,6 +12,7 @@ using Kind = Letter::Kind;
 
 void Pool::wait() {
   wanted_ = true;
+  if (version_ == 0) host_.note_series(closing_of(id_), true);
   if (std::exchange(state_, State::kWaiting) != State::kWaiting) {
     version_ = std::max(version_, closed_up_to_) + 1;
     host_.announce_version(id_, version_);
@@ -76,12 +77,23 @@ void Pool::follow_outcome(Rank from, const Letter& letter, const Plan& plan) {
     if (claim == claims_.begin()) awaited_.reset();
     claims_.erase(claim);
   } else if (letter.kind == Kind::kCommit && claim == claims_.begin() && from == awaited_) {
+    const auto own = std::ranges::find(plan.entries, host_.self(), &Ballot::Entry::first);
+    if (own == plan.entries.end()) return;  // a keeper gives every spare the same answer
     plan_ = plans_[letter.attempt] = plan;
     leave(State::kTaken);
-    const auto own = std::ranges::find(plan.entries, host_.self(), &Ballot::Entry::first);
+    host_.leave_with_keeper(commits_of(letter.attempt.comm), letter, plan);
     commit_next(host_, letter, plan, own->member + 1);
     if (!wanted_) host_.revoke(plan);
   }
+}
+
+void Pool::grant(Letter request) {
+  const ContextId comm = request.attempt.comm;
+  if (const auto before = std::exchange(granted_to_, comm))
+    host_.note_series(commits_of(*before), false);
+  host_.note_series(commits_of(comm), true);
+  request.kind = Kind::kGrant;
+  host_.send(static_cast<Rank>(request.attempt.leader), request, {});
 }
 
 void Pool::serve_claims() {
@@ -99,11 +111,13 @@ void Pool::serve_claims() {
       awaited_.reset();
       continue;
     }
-    letter.kind = Kind::kGrant;
-    if (!awaited_) host_.send(leader, letter, {});
+    if (!awaited_) grant(letter);
     awaited_ = informant->first;
     letter.kind = informant->second != 0 ? Kind::kAskSpare : Kind::kAskMember;
     host_.send(*awaited_, letter, {});
+    // The first informant tells this rank unasked.
+    if (informant != informants.begin())
+      host_.ask_keeper(*awaited_, commits_of(letter.attempt.comm), letter.attempt.round);
   }
 }
 
@@ -139,14 +153,25 @@ bool Pool::failed(Member member) const {
          host_.presence(members_.rank_of(member)) >= Presence::kFinalized;
 }
 
+Letter Pool::letter_for(const ConsensusMessage& message) const {
+  return {.kind = Kind::kClosing,
+          .step = static_cast<std::uint16_t>(message.kind),
+          .number = member_of(host_.self()),
+          .pool = id_,
+          .attempt = {.round = message.round}};
+}
+
 void Pool::send(Member to, const ConsensusMessage& message) {
-  host_.send(members_.rank_of(to),
-             {.kind = Kind::kClosing,
-              .step = static_cast<std::uint16_t>(message.kind),
-              .number = member_of(host_.self()),
-              .pool = id_,
-              .attempt = {.round = message.round}},
-             message.ballot);
+  host_.send(members_.rank_of(to), letter_for(message), message.ballot);
+}
+
+void Pool::leave_with_keeper(std::uint64_t round, const Ballot& decision) {
+  host_.leave_with_keeper(
+      closing_of(id_), letter_for({ConsensusMessage::Kind::kDecision, round, decision}), decision);
+}
+
+void Pool::ask_keeper(Member of, std::uint64_t round) {
+  host_.ask_keeper(members_.rank_of(of), closing_of(id_), round);
 }
 
 }  // namespace tidelock::protocol::spares

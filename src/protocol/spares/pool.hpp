@@ -60,9 +60,13 @@ class Pool final : Consensus::Host {
   bool failed(Member member) const override;
   void send(Member to, const ConsensusMessage& message) override;
   void seal(Ballot&) override {}
+  void leave_with_keeper(std::uint64_t round, const Ballot& decision) override;
+  void ask_keeper(Member of, std::uint64_t round) override;
+  Letter letter_for(const ConsensusMessage& message) const;
 
   void queue_claim(Claim claim);
   void follow_outcome(Rank from, const Letter& letter, const Plan& plan);
+  void grant(Letter request);
   void serve_claims();
   void answer_questions();
   void follow_closing();
@@ -79,8 +83,9 @@ class Pool final : Consensus::Host {
   std::map<Attempt, Plan> plans_;  // that have taken this rank
   Plan plan_;
   std::vector<std::pair<Rank, Letter>> questions_;
-  std::deque<Claim> claims_;     // the first is the one that may be granted
-  std::optional<Rank> awaited_;  // once it is: who will tell its outcome
+  std::deque<Claim> claims_;             // the first is the one that may be granted
+  std::optional<Rank> awaited_;          // once it is: who will tell its outcome
+  std::optional<ContextId> granted_to_;  // most lately. The keeper has a series of its commits
 
   Consensus closing_{*this};
   bool has_voted_ = false;             // in a round whose decision it has yet to follow

@@ -16,8 +16,14 @@ void Replacement::start(const Pool& pool, std::vector<Rank> members, std::string
   name_ = std::move(name);
   plan_.reset();
   all_joined_ = false;
+  note_series(true);
   vote(Stage::kPlanning);
   advance();
+}
+
+void Replacement::note_series(bool are_open) {
+  for (const auto series : {planning_of(comm_), commits_of(comm_)})
+    host_.note_series(series, are_open);
 }
 
 void Replacement::note_all_joined(ContextId made) {
@@ -84,7 +90,10 @@ void Replacement::finish() {
   stage_ = Stage::kIdle;
   Letter commit = letter(Kind::kCommit);
   commit.attempt = {comm_, consensus_.rounds_decided() - 2, members_[planner_]};
-  if (std::ranges::any_of(plan_->entries, &Ballot::Entry::second)) plans_[commit.attempt] = *plan_;
+  if (std::ranges::any_of(plan_->entries, &Ballot::Entry::second)) {
+    plans_[commit.attempt] = *plan_;
+    host_.leave_with_keeper(commits_of(comm_), commit, *plan_);
+  }
   if (planner_ == me_) commit_next(host_, commit, *plan_, 0);
   asked_.clear();
   if (!wanted_) host_.revoke(*plan_);
@@ -199,13 +208,27 @@ Letter Replacement::letter(Letter::Kind kind) const {
           .attempt = {comm_, consensus_.rounds_decided(), host_.self()}};
 }
 
+Letter Replacement::letter_for(const ConsensusMessage& message) const {
+  return {.kind = Kind::kPlanning,
+          .step = static_cast<std::uint16_t>(message.kind),
+          .number = me_,
+          .attempt = {comm_, message.round}};
+}
+
 void Replacement::send(Member to, const ConsensusMessage& message) {
-  host_.send(members_[to],
-             {.kind = Kind::kPlanning,
-              .step = static_cast<std::uint16_t>(message.kind),
-              .number = me_,
-              .attempt = {comm_, message.round}},
-             message.ballot);
+  host_.send(members_[to], letter_for(message), message.ballot);
+}
+
+// After any other decision this member stays in its call, and answers by itself.
+void Replacement::leave_with_keeper(std::uint64_t round, const Ballot& decision) {
+  if (stage_ != Stage::kConfirming && decision.flags != kTooFew) return;
+  host_.leave_with_keeper(planning_of(comm_),
+                          letter_for({ConsensusMessage::Kind::kDecision, round, decision}),
+                          decision);
+}
+
+void Replacement::ask_keeper(Member of, std::uint64_t round) {
+  host_.ask_keeper(members_[of], planning_of(comm_), round);
 }
 
 void Replacement::seal(Ballot& decision) {

@@ -33,6 +33,7 @@ class Replacement final : Consensus::Host {
   // Every survivor of a plan has its new communicator, so none will ask about that plan again.
   void note_all_joined(ContextId made);
   bool is_spent() const { return is_freed_ && all_joined_ && plans_.empty(); }
+  void note_series(bool are_open);
 
   void receive(Rank from, const Letter& letter, const Ballot& ballot);
   void on_news();
@@ -55,6 +56,9 @@ class Replacement final : Consensus::Host {
   bool failed(Member member) const override { return host_.failed(members_[member]); }
   void send(Member to, const ConsensusMessage& message) override;
   void seal(Ballot& decision) override;
+  void leave_with_keeper(std::uint64_t round, const Ballot& decision) override;
+  void ask_keeper(Member of, std::uint64_t round) override;
+  Letter letter_for(const ConsensusMessage& message) const;
 
   void advance();
   void vote(Stage stage, Ballot ballot = {});

@@ -52,6 +52,9 @@ class Spares {
 
  private:
   void drop_spent() {
+    for (auto& [comm, replacement] : replacements_) {
+      if (replacement.is_spent()) replacement.note_series(false);
+    }
     std::erase_if(replacements_, [](const auto& each) { return each.second.is_spent(); });
   }
 
