@@ -30,6 +30,9 @@ struct IntentSlot {
   static constexpr std::uint8_t kRecalled = 4;   // no new use may begin
   static constexpr std::uint8_t kOvertaken = 8;  // the opposite intent may be held elsewhere
   std::atomic<std::uint8_t> held;                // by the engine for the rank
+
+  // The exclusive intent was taken with no majority, so silent machines may take theirs for valid.
+  std::atomic<bool> is_disputed;
 };
 
 struct IntentRecord {
@@ -39,14 +42,15 @@ struct IntentRecord {
     // A rank to its own engine.
     kMembers,   // followed by the next of the window's ranks. `number` is its slot
     kLook,      // the slot has changed
-    kQuestion,  // has its intent been overtaken? An IntentNews with this `number` follows
+    kQuestion,  // has its intent been overtaken, or is it disputed if `intent` is kExclusive? An
+                // IntentNews with this `number` follows
     // A member to the arbiter.
     kStatus,  // it holds `intent`, and waits for `wanted` in its request of this `number`
     kPing,    // or to another member, if the arbiter is on the sender's machine
     // A member to the one that would succeed the arbiter.
     kWatch,  // the sender's link to the arbiter is stuck, so the receiver should try its own
     // The arbiter to a member.
-    kGrant,     // of the request with this `number`
+    kGrant,     // of the request with this `number`. A silent member may still hold `wanted`
     kRecall,    // of all but `intent`. A status follows at once, and again after a release
     kOvertake,  // the same, but the arbiter no longer waits
     kPassOn,    // a kOvertake, to the rank with this `number`
@@ -73,7 +77,7 @@ struct IntentNews {
     kGrant,
     kOvertaking,  // repeated for as long as the rank uses an intent that a fault has got overtaken
     kAnswer,      // to every question up to `number`. The slot has it
-    kNoAnswer,    // to those, because most machines are silent
+    kNoAnswer,    // to those, because too many machines are silent
   };
 
   ContextId window = 0;

@@ -42,6 +42,10 @@ void each_lock(Visit visit) {
 // target. What counts is whether an exclusive lock can have been granted anywhere.
 constexpr bool is_asked_at_target(Hold hold) { return hold > Hold::kAll; }
 
+bool has_disputed_lock(const rma::Window& window) {
+  return window.phase == rma::Phase::kLocks && window.intent->is_disputed();
+}
+
 void refuse_lost_lock_all(MPI_Win /*handle*/, const rma::Window& window) {
   if (window.phase != rma::Phase::kLockAll) return;
   const auto was_revoked = [](const rma::Access* access) { return access->epoch.was_revoked(); };
@@ -52,13 +56,14 @@ void refuse_lost_lock_all(MPI_Win /*handle*/, const rma::Window& window) {
       "an exclusive lock");
 }
 
-// A question to a window's arbiter.
+// A question about a window's intent.
 struct Question {
-  bool is_moot() const { return !window->keeps_writers_out() || port::expelled(); }
+  bool is_moot() const { return window->intent->kind() != kind || port::expelled(); }
   bool is_settled() const { return window->intent->is_settled(number) || is_moot(); }
   bool has_failed() const { return !window->intent->is_answered(number) && !is_moot(); }
 
   std::shared_ptr<rma::Window> window;
+  wire::Intent kind;
   std::uint32_t number;
 };
 
@@ -152,8 +157,9 @@ struct Confirmation::Asked {
 Confirmation::Confirmation() : asked_(std::make_unique<Asked>()) {
   port::poll();
   rma::windows.for_each([&](MPI_Win handle, rma::Window& window) {
-    if (!window.keeps_writers_out()) return;
-    asked_->questions.push_back({rma::windows.share(handle), window.intent->ask(true)});
+    if (!window.keeps_writers_out() && !has_disputed_lock(window)) return;
+    asked_->questions.push_back(
+        {rma::windows.share(handle), window.intent->kind(), window.intent->ask(true)});
   });
   each_lock([&](rma::Access& access, Hold hold) {
     // A lock that another thread is waiting for guards nothing yet.
@@ -176,9 +182,12 @@ bool Confirmation::test() {
     port::hurry();
     return false;
   }
-  if (std::ranges::any_of(questions, &Question::has_failed)) {
-    throw Error(MPIX_ERR_UNREACHABLE,
-                "files cannot be changed under MPI_Win_lock_all while most machines do not answer");
+  for (const Question& question : questions) {
+    if (!question.has_failed()) continue;
+    throw Error(MPIX_ERR_UNREACHABLE, "files cannot be changed under {} machines do not answer",
+                question.kind == wire::Intent::kAll
+                    ? "MPI_Win_lock_all while most"
+                    : "a lock that has gone ahead of MPI_Win_lock_all, while half of the");
   }
   refuse_if_known_replaced();
   return true;

@@ -78,11 +78,10 @@ void Intent::await_grant(const std::function<bool()>& is_in_vain) const {
 }
 
 std::uint32_t Intent::ask(bool is_for_file) {
-  port::tell_engine(
-      wire::IntentRecord{.window = window_,
-                         .number = ++asked_,
-                         .step = Step::kQuestion,
-                         .intent = is_for_file ? wire::Intent::kAll : wire::Intent::kNone});
+  port::tell_engine(wire::IntentRecord{.window = window_,
+                                       .number = ++asked_,
+                                       .step = Step::kQuestion,
+                                       .intent = is_for_file ? kind() : wire::Intent::kNone});
   return asked_;
 }
 

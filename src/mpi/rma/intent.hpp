@@ -37,9 +37,11 @@ class Intent {
   // As far as this rank has heard.
   bool is_recalled() const { return user_.is_recalled(); }
   bool is_overtaken() const { return user_.is_overtaken(); }
+  bool is_disputed() const { return user_.is_disputed(); }
   bool has_stopped_waiting() const { return user_.has_stopped_waiting(); }
   // Asks the arbiter. Once the question is answered, is_overtaken() is up to date.
   // A question for a file must also allow for an arbiter that was frozen together with this rank.
+  // Under the exclusive intent, it is answered only if that is no longer disputed.
   std::uint32_t ask(bool is_for_file = false);
   bool is_settled(std::uint32_t question) const { return is_reached(settled_, question); }
   bool is_answered(std::uint32_t question) const { return is_reached(answered_, question); }

@@ -5,6 +5,24 @@
 #include "protocol/data/router.hpp"
 
 namespace tidelock::protocol::data {
+namespace {
+
+// Of the machines that have not failed.
+struct Tally {
+  explicit Tally(const Context& context) {
+    for (const Context::Peer& peer : context.peers) {
+      const MachineState state = peer.state;
+      if (is_final(state)) continue;
+      lead += state == MachineState::kLive ? 1 : -1;
+      has_given_up |= peer.given_up;
+    }
+  }
+
+  std::ptrdiff_t lead = 0;  // of the live ones over the silent ones
+  bool has_given_up = false;
+};
+
+}  // namespace
 
 LocalRank::LocalRank(const ServerSupport& its_support, intent::LocalWriters& its_writers,
                      Aliases& its_aliases, Rank id)
@@ -58,16 +76,11 @@ MachineId LocalRank::machine_of(Rank other) { return support.context.directory.m
 Time LocalRank::stuck_for(Rank other) { return support.leases.stuck_for(*turn, machine_of(other)); }
 
 bool LocalRank::is_outnumbered() {
-  std::ptrdiff_t lead = 0;  // of the live machines over the silent ones
-  bool has_given_up = false;
-  for (const Context::Peer& peer : support.context.peers) {
-    const MachineState state = peer.state;
-    if (is_final(state)) continue;
-    lead += state == MachineState::kLive ? 1 : -1;
-    has_given_up |= peer.given_up;
-  }
-  return has_given_up && lead < 0;
+  const Tally tally(support.context);
+  return tally.has_given_up && tally.lead < 0;
 }
+
+bool LocalRank::has_majority() { return Tally(support.context).lead > 0; }
 
 Buffer LocalRank::take_mail() {
   turn->start_writing(mail_mutex);

@@ -45,6 +45,7 @@ struct LocalRank final : Server::Host {
   MachineId machine_of(Rank other) override;
   Time stuck_for(Rank other) override;
   bool is_outnumbered() override;
+  bool has_majority() override;
   Buffer take_mail() override;
   wire::IntentSlot* intent_slot(std::size_t slot) override;
   intent::LocalWriters* local_writers() override { return &writers; }

@@ -84,7 +84,8 @@ void Arbiter::aim_at(Intent goal) {
 
 void Arbiter::grant(Intent intent) {
   for (const auto& [member, number] : std::exchange(waiters(intent), {})) {
-    self_.send(member, {.number = number, .step = Step::kGrant, .intent = intent});
+    self_.send(member,
+               {.number = number, .step = Step::kGrant, .intent = intent, .wanted = passed_over_});
     holders_[member].granted = number;
     note(member, intent);
   }
@@ -135,6 +136,7 @@ std::optional<Rank> Arbiter::stuck_member() const {
 // The member must learn of it even if this machine is lost before the member is heard again.
 void Arbiter::overtake(Rank member) {
   self_.host.note_loser(member);
+  if (goal_ == Intent::kExclusive) passed_over_ = Intent::kAll;
   self_.send(member, {.step = Step::kOvertake, .intent = goal_});
   if (const auto successor = self_.successor()) {
     self_.send(*successor, {.number = member, .step = Step::kPassOn, .intent = goal_});

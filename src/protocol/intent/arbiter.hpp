@@ -48,6 +48,7 @@ class Arbiter {
   std::array<Waiters, 2> waiters_;
   wire::Intent goal_ = wire::Intent::kEither;  // what members may keep
   std::map<Rank, Time> recalled_;              // the holders that are in its way, and since when
+  wire::Intent passed_over_ = wire::Intent::kNone;  // kAll once that was taken from the silent
   Time aimed_at_{};
   Time next_decline_{};
   bool is_joinable_ = false;  // the recalled intent is granted all the same, until the next tick

@@ -30,6 +30,8 @@ class Host {
   virtual Time stuck_for(Rank /*rank*/) { return {}; }
   // Whether most of the machines that have not failed are silent, and one has been given up.
   virtual bool is_outnumbered() { return false; }
+  // Whether most of those machines answer.
+  virtual bool has_majority() { return true; }
   // Null if the rank has no such slot.
   virtual wire::IntentSlot* intent_slot(std::size_t /*index*/) { return nullptr; }
   virtual Time lease_time() { return {}; }

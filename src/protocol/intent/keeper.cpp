@@ -17,6 +17,7 @@ using Step = wire::IntentRecord::Step;
 Keeper::Keeper(Member self, Slot& slot) : self_(std::move(self)), slot_(&slot) {
   if (LocalWriters* writers = self_.host.local_writers()) writers->add_member(self_.window);
   count_as_writer(held_);
+  slot_->is_disputed = false;
   publish();
 }
 
@@ -34,7 +35,9 @@ void Keeper::add_members(Bytes ranks) {
 
 void Keeper::hear(Rank source, const wire::IntentRecord& record) {
   if (self_.ranks.empty()) return;
-  if (record.step == Step::kQuestion) {
+  if (record.step == Step::kQuestion && record.intent == Intent::kExclusive) {
+    answer_dispute(record.number);
+  } else if (record.step == Step::kQuestion) {
     question_ = record.number;
     if (const Time frozen = self_.host.time_frozen();
         record.intent == Intent::kAll && frozen - frozen_ >= timing::kHarmless) {
@@ -72,7 +75,7 @@ void Keeper::hear_peer(Rank source, const wire::IntentRecord& record) {
       break;
     case Step::kGrant:
       self_.detours = 0;
-      if (wanted_ != Intent::kNone && record.number == requests_) take(wanted_, false);
+      if (record.number == requests_) take_wanted(false, record.wanted != Intent::kNone);
       break;
     case Step::kRecall:
       owes_status_ = true;
@@ -118,10 +121,7 @@ void Keeper::make_detour(Rank stuck) {
 
 // While the rank waits. On a side that is outnumbered nobody can be asked, so it goes ahead.
 void Keeper::follow_arbiter() {
-  if (self_.host.is_outnumbered()) {
-    if (wanted_ != Intent::kNone) take(wanted_, true);
-    return;
-  }
+  if (self_.host.is_outnumbered()) return take_wanted(true, true);
   std::uint64_t term = self_.term;
   for (std::size_t left = self_.ranks.size(); left > 1; --left, ++term) {
     if (self_.is_live(self_.arbiter_in(term))) break;
@@ -194,6 +194,21 @@ void Keeper::judge_use() {
     noticed_at_ = self_.now;
     tell_rank(News::kOvertaking);
   }
+}
+
+// A rank under MPI_Win_lock_all changes files unless it is outnumbered, which it is not if this
+// side has no majority. So an exclusive lock that has gone ahead of it must then leave files alone.
+void Keeper::take_wanted(bool overtaken, bool has_passed_over) {
+  if (wanted_ == Intent::kNone) return;
+  slot_->is_disputed =
+      wanted_ == Intent::kExclusive && has_passed_over && !self_.host.has_majority();
+  take(wanted_, overtaken);
+}
+
+void Keeper::answer_dispute(std::uint32_t question) {
+  const bool is_over = self_.host.has_majority();
+  if (is_over) slot_->is_disputed = false;
+  tell_rank(is_over ? News::kAnswer : News::kNoAnswer, question);
 }
 
 // Only the arbiter's own grant needs no status.

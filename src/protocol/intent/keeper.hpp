@@ -39,7 +39,9 @@ class Keeper {
   void follow_rank();
   std::uint8_t read_use() const;
   void judge_use();
+  void take_wanted(bool overtaken, bool has_passed_over);
   void take(wire::Intent intent, bool overtaken);
+  void answer_dispute(std::uint32_t question);
   void count_as_writer(wire::Intent held);
   void admit();
   void recall();

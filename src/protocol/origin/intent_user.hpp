@@ -31,6 +31,7 @@ class IntentUser {
   // Of the intent that open epochs are under.
   bool is_recalled() const { return is_used_and(Slot::kRecalled); }
   bool is_overtaken() const { return is_used_and(Slot::kOvertaken); }
+  bool is_disputed() const { return epochs_ != 0 && is_granted() && slot_.is_disputed.load(); }
   // After an overtaken rank has given up one wait, its other locks wait for nobody. Each could be
   // the same deadlock again, and others would wait for all of them in a row.
   void stop_waiting() { has_stopped_waiting_ = true; }
