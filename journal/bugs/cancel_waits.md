@@ -22,3 +22,6 @@ The wait for a cancelled receive that has matched a long message needs the sende
 **Cost.** A fenced store for each matched offer, and one more short message for each matched probe of one. A message that leaves at once pays a test of a flag. Those were not timed. Within a machine a cancellation now passes the engine, which took 13 µs at best, and 8 ms on a host with a load of 700. The mailbox and the records changed, which no file stores.
 
 **Tests.** `messages/cancel_waits` and `test_the_wait_for_a_cancelled_send_is_local`. That holds the receiver in a page fault between its match and its answer, to force the race.
+
+**Tried since.** `MPI_Cancel` withdrew a matched receive too, and `cancel_matched` held. But the call then said "cancelled" with 256 KiB of the buffer overwritten, and the message was lost. That was undone.
+To undo a match, every long receive would have to save what it overwrites, and no later receive may have taken a later message. So the sender's engine has to stream the rest, which needs it to pack datatypes. That is still untried.

@@ -33,3 +33,5 @@ No runtime can end that loop rightly: up to any moment, its calls are those of a
 A collective cannot be cancelled, so its tests now end for any finalizing rank. A C program's loop of tests for a send or receive stays open: one that polls for a minute and then cancels makes the same calls.
 The tests are `python/python_idle_thread-exit`, `messages/polls_deserter-barrier` and `test_nobody_polls_for_a_script_that_has_exited_with_a_failure`.
 `MPI_Buffer_detach` now drops its messages for a finalizing rank, as it does for a failed one (`messages/detach_deserter`).
+
+**Tried since.** With tests ended as waits are, `polls_deserter` held. But a correct program that polls for 5 s and then cancels got `MPI_ERR_OTHER`, where it now gets no error. That was undone.

@@ -18,3 +18,5 @@ By reading, both fail `test_without_a_handler_the_death_of_a_spawned_rank_ends_t
 **Cost.** One test of a flag in each call that communicates. One more mapping as the library is loaded, and a flag in each heartbeat.
 
 **Tests.** `cases/recovery/late_handler` and `death_before_init`; `MembershipTest.ALossBeforeAnyCommunication…` and `OrAsSoonAsARankCommunicates`.
+
+**Tried since.** With the long grace for every MPI program, `late_handler-communicates` held, and `test_without_a_handler_the_death_of_a_spawned_rank_ends_the_job` failed. That was undone.

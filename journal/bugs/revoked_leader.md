@@ -19,3 +19,5 @@ The skipper can repeat its call, or revoke `peer_comm`, or both can change the t
 **Tests.** `remains/revoked_leader`, `messages/leader_retry`.
 
 **Still open.** If the other leader skips the failed call, its retry meets that call's letters and fails, and the first leader's retry waits for one more. A leader cannot tell a skipped call from a late one. `messages/leader_retry-skip` is expected to fail.
+
+**Tried since.** A leader whose group was already revoked posted no letters. `leader_retry-skip` then held, and `leader_retry` hung, as the argument above says. That was undone.
