@@ -7,11 +7,13 @@
 
 #include "base/clock.hpp"
 #include "base/job.hpp"
+#include "base/scramble.hpp"
 #include "mpi/file/byte_locks.hpp"
 #include "mpi/file/lock_check.hpp"
 #include "mpi/file/own_locks.hpp"
 #include "mpi/file/substitute_lock.hpp"
 #include "mpi/file/view.hpp"
+#include "mpi/message/progress.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/threads.hpp"
@@ -22,6 +24,7 @@ namespace {
 
 constexpr Time kShortestNap = 20us;
 constexpr Time kLongestNap = 50ms;
+constexpr Time kLongestBesideCalls = 200us;  // each step of a nonblocking one may wait for it
 constexpr Time kClaimAfter = 1ms;
 // A waiter that leaves free bytes alone for this long may have stopped.
 constexpr Time kLongestCourtesy = 2 * kLongestNap;
@@ -40,14 +43,28 @@ ByteSpan far_byte(std::uint64_t number) {
   return {offset, offset + 1};
 }
 
-// The kernel does not say who has such a lock, so a holder also locks a byte that stands for it.
 // Other jobs may use the file too.
-ByteSpan badge_of(Rank rank) {
+ByteSpan far_byte_of_job(std::uint64_t number) {
   static const std::uint64_t job = [] {
     const char* name = std::getenv(kJobVariable);
     return std::hash<std::string>()(name != nullptr ? name : std::to_string(getpid()));
   }();
-  return far_byte(job + rank);
+  return far_byte(job + number);
+}
+
+// The kernel does not say who has such a lock, so a holder also locks a byte that stands for it.
+ByteSpan badge_of(Rank rank) { return far_byte_of_job(rank); }
+
+// Locked together with the bytes. So whoever finds it knows that no earlier holder has any of them.
+ByteSpan sign_of_parking(ContextId team, ByteSpan bytes) {
+  return far_byte_of_job(scramble(scramble(scramble(team) + bytes.begin) + bytes.end));
+}
+
+bool is_parked_by(ContextId team, int fd, const struct flock& lock) {
+  if (team == kNoContext) return false;
+  const ByteSpan sign = sign_of_parking(team, {lock.l_start, lock.l_start + lock.l_len});
+  const auto found = obstacle(fd, F_WRLCK, sign);
+  return is_librarys(found) && found->l_start == sign.begin;
 }
 
 // A waiter locks a small image of its bytes, past all data, to ask newcomers to let it go first.
@@ -105,7 +122,7 @@ bool set_lock_or_throw(const Storage& storage, int type, ByteSpan bytes) {
 
 // Locks all of the bytes that `need` does not leave out. If it fails, it may have locked some.
 Guard::Attempt set_lock_around(const Storage& storage, int type, ByteSpan bytes, Guard::Need need,
-                               Unnamed unnamed) {
+                               Unnamed unnamed, ContextId passed_team) {
   using enum Guard::Outcome;
   const int fd = storage.fd();
   Guard::Outcome outcome = kLocked;
@@ -115,7 +132,9 @@ Guard::Attempt set_lock_around(const Storage& storage, int type, ByteSpan bytes,
     if (part.end <= part.begin || set_lock_or_throw(storage, type, part)) continue;
     const auto lock = obstacle(fd, type, part);
     if (!lock || lock->l_type == F_UNLCK) return {kBusy};
-    if (unnamed == Unnamed::kMayBeLibrarys && is_librarys(lock)) return {kBusy};
+    if (unnamed == Unnamed::kMayBeLibrarys && is_librarys(lock) &&
+        !is_parked_by(passed_team, fd, *lock))
+      return {kBusy};
     if (need == Guard::Need::kAlways && !is_own_to_write(fd, *lock, part)) {
       return {kBehindProgram, lock->l_pid, lock->l_start, lock->l_len};
     }
@@ -138,14 +157,14 @@ bool is_written_unlocked(const Storage& storage) {
                                         SubstituteLock(storage).is_taken());
 }
 
-// A reader has only to wait for it, so it does without one that cannot be made.
+// A reader has only to wait for it, so it only looks if it cannot make one.
 bool take_substitute(Storage& storage, int type) try {
   const auto substitute = std::make_shared<SubstituteLock>(storage);
   storage.substitute = substitute;
   return substitute->try_take(badge_of(port::my_rank()));
 } catch (const Error& error) {
   storage.substitute.reset();
-  if (type == F_RDLCK) return true;
+  if (type == F_RDLCK) return !SubstituteLock(storage).is_taken();
   storage.throw_aloud(Error(MPI_ERR_FILE_IN_USE,
                             "a program has locked {} to its end, and nothing can be locked in its "
                             "place: {}",
@@ -187,25 +206,31 @@ void refuse_stopped_holder(const Storage& storage) {
 Time nap(Time waited) {
   const Time length = std::clamp(waited / 16, kShortestNap, kLongestNap);
   const port::Absence absence;  // the holder may be a thread that needs the library
-  if (waited >= kClaimAfter) {
-    const port::Entry entry;  // the holder may be in a nonblocking call that needs this rank
-    port::poll();
+  const Time end = read_clock() + length;
+  for (Time left = length; left > 0s; left = end - read_clock()) {
+    if (waited >= kClaimAfter) {
+      const port::Entry entry;  // the holder may be in a nonblocking call that needs this rank
+      port::poll();
+      if (message::has_calling_tasks()) left = std::min(left, kLongestBesideCalls);
+    }
+    std::this_thread::sleep_for(left);
   }
-  std::this_thread::sleep_for(length);
   return length;
 }
 
 }  // namespace
 
-Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need, std::defer_lock_t /*later*/)
+Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need, std::defer_lock_t /*later*/,
+             ContextId team)
     : storage_(storage),
       bytes_(bytes),
       type_(use == Use::kRead ? F_RDLCK : F_WRLCK),
       need_(storage.needs_locks() ? Need::kAlways : need),
+      team_(need_ == Need::kIfPossible && may_pass_programs(storage) ? team : kNoContext),
       among_threads_(storage.locking, std::defer_lock) {}
 
-Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need)
-    : Guard(storage, bytes, use, need, std::defer_lock) {
+Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need, ContextId team)
+    : Guard(storage, bytes, use, need, std::defer_lock, team) {
   while (!step(true)) count_wait(nap(waited_));
 }
 
@@ -221,7 +246,9 @@ bool Guard::try_and_park() {
   }
   if (!step(false)) return false;
   is_parked_ = among_threads_.owns_lock();
-  if (is_parked_) among_threads_.unlock();
+  if (!is_parked_) return true;
+  if (team_ != kNoContext) set_lock(storage_.fd(), type_, sign_of_parking(team_, bytes_));
+  among_threads_.unlock();
   return true;
 }
 
@@ -255,7 +282,9 @@ bool Guard::step(bool may_block) {
   }
   if (need_ == Need::kNone) return true;
   const bool overdue = waited_ >= timing::kPauseLimit;
-  if (!overdue && unused_ < kLongestCourtesy && is_claimed(fd, type_, bytes_)) {
+  const ContextId passed_team = may_block ? team_ : kNoContext;  // its claims may be idle too
+  if (!overdue && unused_ < kLongestCourtesy && passed_team == kNoContext &&
+      is_claimed(fd, type_, bytes_)) {
     const bool stuck = waited_ >= kClaimAfter && stopped_holder(storage_, Patience::kBounded);
     yields_in_vain_ = stuck || !conflicts(fd, F_WRLCK, bytes_);
     return false;
@@ -267,7 +296,7 @@ bool Guard::step(bool may_block) {
   }
   if (storage_.holder != nullptr) unlock_all(storage_);
   storage_.holder = this;
-  const Attempt attempt = try_lock();
+  const Attempt attempt = try_lock(passed_team);
   if (attempt.has_lock()) {
     drop_claim();
     return true;
@@ -284,10 +313,10 @@ bool Guard::step(bool may_block) {
   return false;
 }
 
-Guard::Attempt Guard::try_lock() {
+Guard::Attempt Guard::try_lock(ContextId passed_team) {
   const int fd = storage_.fd();
   const auto lock = [&](Unnamed unnamed) {
-    return set_lock_around(storage_, type_, bytes_, need_, unnamed);
+    return set_lock_around(storage_, type_, bytes_, need_, unnamed, passed_team);
   };
   const bool has_waited = waited_ >= kClaimAfter;
   if (!set_lock_or_throw(storage_, type_, badge_of(port::my_rank())) ||

@@ -1,6 +1,7 @@
 // Keeps the guards of other ranks and threads off some bytes of a file.
 #pragma once
 
+#include "mpi/comm/comm.hpp"
 #include "mpi/file/storage.hpp"
 
 namespace tidelock::mpi::file {
@@ -27,13 +28,16 @@ class Guard {
     std::int64_t length = 0;
   };
 
-  Guard(Storage& storage, ByteSpan bytes, Use use, Need need);
+  // Those of one `team` work for the collective calls of one communicator. If it can, a guard that
+  // waits leaves out what its team has parked, since that rank may have left the library.
+  Guard(Storage& storage, ByteSpan bytes, Use use, Need need, ContextId team = kNoContext);
   ~Guard();
   Guard(const Guard&) = delete;
   Guard& operator=(const Guard&) = delete;
 
   // For a collective routine, which must not wait, and may go on in another call or thread.
-  Guard(Storage& storage, ByteSpan bytes, Use use, Need need, std::defer_lock_t later);
+  Guard(Storage& storage, ByteSpan bytes, Use use, Need need, std::defer_lock_t later,
+        ContextId team = kNoContext);
   // Any other guard on the same Storage takes a parked lock away. Many tries throw as a wait would.
   bool try_and_park();
   // Returns whether it still had the parked lock, which it then keeps.
@@ -42,7 +46,7 @@ class Guard {
 
  private:
   bool step(bool may_block);
-  Attempt try_lock();
+  Attempt try_lock(ContextId passed_team);
   void count_wait(Time length);
   void drop_claim();
 
@@ -50,6 +54,7 @@ class Guard {
   ByteSpan bytes_;
   int type_;
   Need need_;
+  ContextId team_;
   std::unique_lock<std::mutex> among_threads_;
   bool is_parked_ = false;
 

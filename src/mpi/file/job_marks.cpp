@@ -1,9 +1,12 @@
 #include "mpi/file/job_marks.hpp"
 
+#include <unistd.h>
+
 #include <cstring>
 
 #include "base/scramble.hpp"
 #include "mpi/file/guard.hpp"
+#include "mpi/file/lock_check.hpp"
 #include "mpi/port/new_ranks.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/worlds.hpp"
@@ -18,12 +21,15 @@ std::uint64_t subject_of(const Storage& file) {
   return scramble(file.inode()) + (port::my_rank() - port::number_in_family(port::my_rank()));
 }
 
+std::uint64_t subject_of_use(const Storage& file) { return ~subject_of(file); }
+
 }  // namespace
 
 JobMarks::~JobMarks() {
   if (!own_) return;
   const port::Entry entry;
   own_.reset();
+  use_.reset();
 }
 
 // A mark is this and then the path, which the folder may lose.
@@ -39,7 +45,9 @@ bool JobMarks::try_set() {
     own_ = std::make_unique<port::Canvass>(Topic::kAddMark, subject_of(file_),
                                            folder_label() + file_.folder());
   }
-  bool is_everywhere = true;
+  if (!use_) use_ = std::make_unique<port::Canvass>(Topic::kAddMark, subject_of_use(file_));
+  port::poll();
+  bool is_everywhere = use_->ask(port::my_rank()) != nullptr;
   for (const auto& [rank, has_survivor] : port::contacts()) {
     if (!has_survivor || own_->ask(rank) != nullptr) continue;
     is_everywhere = false;
@@ -49,6 +57,29 @@ bool JobMarks::try_set() {
     }
   }
   return is_everywhere;
+}
+
+void JobMarks::end_use() {
+  const port::Entry entry;
+  use_.reset();
+}
+
+// A rank that begins a use after this has yet to confirm its windows' locks.
+bool JobMarks::is_in_use_anywhere() const {
+  port::Canvass engines(Topic::kListMarks, subject_of_use(file_));
+  bool may_be = false;
+  port::wait_until([&] {
+    bool is_complete = true;
+    for (const auto& [rank, has_survivor] : port::contacts()) {
+      if (!has_survivor) continue;
+      const port::Canvass::Answer* list = engines.ask(rank);
+      is_complete &= list != nullptr;
+      may_be |= list != nullptr ? list->text.starts_with(wire::Canvass::kOfLiveRank)
+                                : is_silent(rank, Patience::kBounded) || port::expelled();
+    }
+    return may_be || is_complete;
+  });
+  return may_be;
 }
 
 void JobMarks::refresh() {
@@ -62,13 +93,18 @@ void JobMarks::refresh() {
   if (list->value != 0) {
     throw Error(MPI_ERR_FILE_IN_USE, "{} is being changed from too many folders", file_.path());
   }
-  elsewhere_.clear();
+  std::vector<Folder> folders;
   for (std::size_t at = 0; at < list->text.size(); at += std::strlen(&list->text[at]) + 1) {
     const std::string_view mark(&list->text[at + 1]);
     const std::string_view path = mark.substr(mark.find(' ') + 1);
     if (path == file_.folder() || mark.starts_with(folder_label())) continue;
-    elsewhere_.push_back({std::string(path), list->text[at] == wire::Canvass::kOfLiveRank});
+    Folder& folder = folders.emplace_back(
+        Folder{std::string(path), list->text[at] == wire::Canvass::kOfLiveRank});
+    if (folder.may_be_in_use && holds_window_lock() && access(folder.path.c_str(), X_OK) != 0) {
+      folder.may_be_in_use = is_in_use_anywhere();
+    }
   }
+  elsewhere_ = std::move(folders);
 }
 
 std::vector<JobMarks::Folder> JobMarks::elsewhere() const {

@@ -17,7 +17,7 @@ class JobMarks {
  public:
   struct Folder {
     std::string path;
-    bool is_of_live_rank;
+    bool may_be_in_use;  // by a live rank
   };
 
   explicit JobMarks(const Storage& file) : file_(file) {}
@@ -28,17 +28,21 @@ class JobMarks {
   // Marks the file with its folder, and returns whether every engine has that yet. It never waits,
   // and throws if an engine is silent for longer than the file's patience.
   bool try_set();
-  // Waits for this machine's engine.
+  // The rank has let go of the hidden file, which it had when try_set() last succeeded.
+  void end_use();
+  // Waits for this machine's engine, and for the others if a marked folder is out of reach.
   void refresh();
   // As of then, apart from the file's own folder.
   std::vector<Folder> elsewhere() const;
 
  private:
   const std::string& folder_label();
+  bool is_in_use_anywhere() const;
 
   const Storage& file_;
   std::string folder_label_;
   std::unique_ptr<port::Canvass> own_;
+  std::unique_ptr<port::Canvass> use_;  // a mark at this machine's engine alone
   std::vector<Folder> elsewhere_;
 };
 

@@ -152,7 +152,7 @@ void JointAccess::finish_before_unlock() {
 std::optional<Rank> JointAccess::write_out_of_turn() {
   if (!is_unwritten()) return std::nullopt;
   const Guard guard(access_->storage, Survey::of(access_->walk).span, Guard::Use::kWrite,
-                    access_->need);
+                    access_->need, file_->comm->context);
   refuse_if_replaced();
   const Group& group = *file_->comm->group;
   OthersLocks others(group);

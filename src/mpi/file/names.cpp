@@ -34,8 +34,12 @@ class HiddenLock {
     guard_.reset();
     file_.reset();
   }
-  // A folder that takes no such file takes no other either, so there is no creation to order.
-  void take() { lock(O_RDWR | O_CREAT, Guard::Use::kWrite); }
+  // A folder that may not take such a file lets no name change either. One that is only full does,
+  // so that error is returned.
+  std::optional<Error> take() {
+    lock(O_RDWR | O_CREAT, Guard::Use::kWrite);
+    return guard_ ? std::nullopt : shortage_;
+  }
 
  private:
   bool open(int flags) try {
@@ -43,6 +47,9 @@ class HiddenLock {
     return true;
   } catch (const Error& error) {
     if (error.error_class() == MPI_ERR_IO && ((flags & O_CREAT) != 0 || Identity::of(path_))) throw;
+    if (error.error_class() == MPI_ERR_NO_SPACE || error.error_class() == MPI_ERR_QUOTA) {
+      shortage_ = error;
+    }
     return false;
   }
 
@@ -61,6 +68,7 @@ class HiddenLock {
 
   std::string path_;
   Patience patience_;
+  std::optional<Error> shortage_;
   std::optional<Storage> file_;
   std::optional<Guard> guard_;
 };
@@ -89,10 +97,12 @@ class FolderLock {
     if (hidden_) hidden_->await();
     if (folder_) await_readers(*folder_, byte_);
   }
-  void take() {
+  // Returns the error if it has locked nothing, for want of space.
+  std::optional<Error> take() {
     if (failure_) throw Error(*failure_);
     if (hidden_) return hidden_->take();
     guard_.emplace(*folder_, byte_, Guard::Use::kRead, Guard::Need::kIfPossible);
+    return std::nullopt;
   }
 
  private:
@@ -136,10 +146,10 @@ void require_name(const std::string& path) {
 }
 
 // Locks the name in its folder, and the last byte that the file could have, which other machines
-// see too.
-class DeletionLock {
+// see too. On a full disk that byte must do, if later holders can open the file to look at it.
+class NameLock {
  public:
-  DeletionLock(const std::string& path, Patience patience) : folder_(path, patience) {
+  NameLock(const std::string& path, Patience patience) : folder_(path, patience) {
     folder_.await();
     require_name(path);
     // The name may have gone, or gone to a new file, during the wait.
@@ -150,7 +160,11 @@ class DeletionLock {
         require_name(path);
       }
     } while (guard_ && !probe_->get()->has_its_name());
-    folder_.take();
+    const std::optional<Error> shortage = folder_.take();
+    if (shortage && !(guard_ && probe_->get()->is_readable())) {
+      throw Error(shortage->error_class(), "{} cannot be changed under a window's lock: {}", path,
+                  shortage->message());
+    }
   }
 
  private:
@@ -170,8 +184,10 @@ void await_name(const std::string& path, Patience patience) {
 
 Held lock_for_creation(const std::string& path, Patience patience) {
   const auto lock = std::make_shared<FolderLock>(path, patience);
-  lock->take();
-  return lock;
+  const std::optional<Error> shortage = lock->take();
+  if (!shortage) return lock;
+  if (!Identity::of(path)) throw Error(*shortage);
+  return std::make_shared<NameLock>(path, patience);
 }
 
 void Deletion::run_alone() const {
@@ -188,7 +204,7 @@ void Deletion::run_for(Comm& comm) const {
       comm, comm.rank() == 0, [&] { return lock(); }, [&] { remove(); });
 }
 
-Held Deletion::lock() const { return std::make_shared<DeletionLock>(path_, patience_); }
+Held Deletion::lock() const { return std::make_shared<NameLock>(path_, patience_); }
 
 void Deletion::remove() const {
   if (meant_ && Identity::of(path_).value_or(*meant_) != *meant_) return;

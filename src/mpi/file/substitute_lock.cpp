@@ -48,6 +48,7 @@ SubstituteLock::SubstituteLock(const Storage& file, std::string folder)
 
 SubstituteLock::~SubstituteLock() {
   if (!is_held_ || file_.is_local()) return;
+  if (has_job_mark_) file_.job_marks.end_use();
   remove_lock_mark(file_.fd(), folder_);
   unlink(storage_->path().c_str());
 }
@@ -77,7 +78,8 @@ bool SubstituteLock::try_take(ByteSpan badge) {
   if (file_.is_local()) return !second_ || second_->try_take(badge);
   if (!set_lock_mark(file_.fd(), folder_)) {
     // Whoever opens the file by a later name then finds the mark.
-    if (!file_.job_marks.try_set()) return false;
+    has_job_mark_ = file_.job_marks.try_set();
+    if (!has_job_mark_) return false;
     if (!has_only_its_name(file_))
       throw Error(MPI_ERR_IO, "it has another name, and takes no extended attribute");
   }
@@ -105,10 +107,10 @@ bool SubstituteLock::is_taken_where_marked() {
     }
   }
   // These marks outlast the hidden file, so only a folder that is out of reach leaves a doubt.
-  for (const auto& [folder, is_of_live_rank] : file_.job_marks.elsewhere()) {
+  for (const auto& [folder, may_be_in_use] : file_.job_marks.elsewhere()) {
     second_ = std::make_unique<SubstituteLock>(file_, folder);
     if (second_->is_taken_here()) return true;
-    if (is_of_live_rank && access(folder.c_str(), X_OK) != 0) refuse_unseen_lock(file_, folder);
+    if (may_be_in_use && access(folder.c_str(), X_OK) != 0) refuse_unseen_lock(file_, folder);
   }
   return false;
 }

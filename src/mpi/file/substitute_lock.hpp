@@ -42,6 +42,7 @@ class SubstituteLock {
   std::optional<Storage> storage_;
   std::unique_ptr<SubstituteLock> second_;  // the root's, or that of a marked folder
   bool is_held_ = false;
+  bool has_job_mark_ = false;
   bool was_found_ = false;
 };
 

@@ -76,7 +76,8 @@ Routine WriteTurns::confirm() {
 
 Routine WriteTurns::run(ByteSpan bytes, std::function<void()> write) {
   guard_.emplace(access_.storage, bytes, Guard::Use::kWrite,
-                 std::max(access_.need, Guard::Need::kIfPossible), std::defer_lock);
+                 std::max(access_.need, Guard::Need::kIfPossible), std::defer_lock,
+                 exchange_.comm().context);
   bool is_due = bytes.begin < bytes.end;
   const auto use_lock = [&] {
     if (!guard_->resume()) return;

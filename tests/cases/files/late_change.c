@@ -3,16 +3,19 @@
 // whose own change must stay. In a scene with a second holder, that is rank 0, and it stops too.
 // Each argument names a scene.
 #define _GNU_SOURCE
+#include <errno.h>
 #include <fcntl.h>
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 enum { kMate, kHolder, kNext, kTarget, kRanks };
@@ -25,6 +28,8 @@ static MPI_Comm pair;
 static MPI_Win win;
 
 static int is(const char* name) { return strcmp(scene, name) == 0; }
+
+static int has(const char* part) { return scene && strstr(scene, part); }
 
 static void stop_if_due(void) {
   if (stop_in_change) stop_in_change = 0, raise(SIGSTOP);
@@ -48,8 +53,16 @@ int unlink(const char* path) {
 }
 
 int open(const char* path, int flags, ...) {
-  if ((flags & O_CREAT) && !strstr(path, "/.lock-")) stop_if_due();
+  const int is_hidden = strstr(path, "/.lock-") != NULL;
+  if ((flags & O_CREAT) && !is_hidden) stop_if_due();
+  if ((flags & O_CREAT) && is_hidden && has("full_") && rank == kHolder) return errno = ENOSPC, -1;
   return openat(AT_FDCWD, path, flags, 0600);
+}
+
+int fstatfs(int file, struct statfs* about) {
+  const int result = (int)syscall(SYS_fstatfs, file, about);
+  if (getenv("MOUNTED_WITH")) about->f_type = 0x0BD00BD0;  // Lustre
+  return result;
 }
 
 int fcntl(int file, int command, ...) {
@@ -58,8 +71,11 @@ int fcntl(int file, int command, ...) {
   struct flock* lock = va_arg(rest, struct flock*);
   va_end(rest);
   struct stat about;
-  if (command == F_OFD_GETLK && scene && strstr(scene, "far_") && fstat(file, &about) == 0 &&
-      S_ISDIR(about.st_mode)) {
+  if (has("localflock") && (command == F_OFD_GETLK || command == F_OFD_SETLK)) {
+    lock->l_type = F_UNLCK;  // no other machine's lock is ever in the way
+    return 0;
+  }
+  if (command == F_OFD_GETLK && has("far_") && fstat(file, &about) == 0 && S_ISDIR(about.st_mode)) {
     lock->l_type = F_UNLCK;  // as on NFS, a folder's locks keep to one machine
     return 0;
   }
@@ -162,11 +178,15 @@ static void change_alone(MPI_File* file) {
   }
   if (creates()) {
     *file = open_on(MPI_COMM_SELF, kNew);
-  } else if (is("second_deleter")) {
+  } else if (has("delete")) {
     MPI_File_delete(scene, MPI_INFO_NULL);
+  } else if (has("plain_write")) {
+    const int own = open(scene, O_WRONLY);
+    pwrite(own, "1", 1, 0), close(own);
   } else if (!is("new_file")) {
     write_record(*file);
   }
+  if (is("full_create") || is("full_delete_read_only")) stop_if_due();  // it may have been refused
 }
 
 // By a second link or after a move, in another folder.
@@ -195,7 +215,7 @@ static int follow(MPI_File file) {
   const double began = MPI_Wtime();
   int error = MPI_SUCCESS;
   alarm(is("stopped_resize") ? 6 : 1);  // a call that is ordered waits for the sleeper
-  if (creates() || is("new_file")) MPI_File_delete(scene, MPI_INFO_NULL);
+  if (creates() || is("new_file") || has("full_")) MPI_File_delete(scene, MPI_INFO_NULL);
   if (!creates()) {
     if (strstr(scene, "elsewhere")) file = open_elsewhere();
     if (file == MPI_FILE_NULL) file = open_on(MPI_COMM_SELF, kNew);
@@ -225,6 +245,8 @@ static int play(void) {
   int ok = 1, own = -1, done = 0;
   MPI_File file = MPI_FILE_NULL;
   if (changes && !creates()) file = open_on(is_joint() ? pair : MPI_COMM_SELF, kNew | deletes);
+  if (changes && is("full_recreate")) close(open(scene, O_RDWR | O_CREAT));
+  if (changes && has("read_only")) chmod(scene, 0400);
   if (rank == kNext && strstr(scene, "no_descriptor")) file = open_on(MPI_COMM_SELF, kNew);
   if (rank == kHolder && is("beside_lockf")) {
     own = open(scene, O_RDWR);

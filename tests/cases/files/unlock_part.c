@@ -5,6 +5,7 @@
 //   lost       it has passed to kNext, whose write must stay
 //   orphan     the same, and its target's machine has crashed since
 //   recovered  it has passed on, but kMate has unlocked since. The unlock must write
+//   resting    the same, and kMate makes no MPI call for up to 5 s. The unlock must not wait
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -19,6 +20,9 @@ static int locks_all;
 static MPI_Win guarding, unrelated;
 
 static int is(const char* name) { return strcmp(scene, name) == 0; }
+static int recovers(void) { return is("recovered") || is("resting"); }
+static void mark(const char* name) { fclose(fopen(name, "w")); }
+static int is_marked(const char* name) { return access(name, F_OK) == 0; }
 static void cue(int peer) { MPI_Send(0, 0, MPI_INT, peer, 0, MPI_COMM_WORLD); }
 static void await(int peer) { MPI_Recv(0, 0, MPI_INT, peer, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE); }
 static void let_go(void) {
@@ -30,13 +34,16 @@ static int write_and_unlock(MPI_File file) {
   MPI_Request request;
   await(is("away") ? kMate : kNext);
   if (is("orphan")) cue(kTarget), await(kTarget);
+  while (is("resting") && !is_marked("resting")) usleep(1000);
   MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kNext, 0, unrelated);
   MPI_File_iwrite_at_all(file, 0, "w", 1, MPI_CHAR, &request);
   MPI_Win_unlock(kNext, unrelated);
   MPI_File_read_at(file, 0, &found, 1, MPI_CHAR, MPI_STATUS_IGNORE);
-  is("away") ? (void)fclose(fopen("unlocked", "w")) : cue(kMate);
+  mark("unlocked");
+  if (!is("away")) cue(kMate);
   const int error = MPI_Wait(&request, MPI_STATUS_IGNORE);
-  const int ok = is("away") || is("recovered") ? !error && found == 'w' : error && found == 'n';
+  const int ok = is("away") || recovers() ? !error && found == 'w' && !is_marked("rested")
+                                          : error && found == 'n';
   printf("RESULT name=unlock_part ok=%d found=%d error=%d\n", ok, found, error);
   return ok;
 }
@@ -49,12 +56,17 @@ static void hold(MPI_File file) {
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, guarding), MPI_Win_flush(kTarget, guarding);
   }
   cue(is("away") ? kWriter : kNext);
-  while (is("away") && access("unlocked", F_OK) != 0) usleep(1000);
-  if (is("recovered")) await(kNext), let_go(), cue(kNext);
+  while (is("away") && !is_marked("unlocked")) usleep(1000);
+  if (recovers()) await(kNext), let_go(), cue(kNext);
+  if (is("resting")) {
+    mark("resting");
+    for (int naps = 0; naps < 500 && !is_marked("unlocked"); ++naps) usleep(10000);
+    if (!is_marked("unlocked")) mark("rested");
+  }
   if (!is("away")) await(kWriter);
   MPI_File_iwrite_at_all(file, 0, "", 0, MPI_CHAR, &request);
   MPI_Wait(&request, MPI_STATUS_IGNORE);
-  if (!is("recovered")) let_go();
+  if (!recovers()) let_go();
 }
 
 static void take_over(MPI_File file) {
@@ -64,7 +76,7 @@ static void take_over(MPI_File file) {
   MPIX_Win_reclaim_count(guarding, kTarget, &reports);
   MPI_File_write_at(file, 0, "n", 1, MPI_CHAR, MPI_STATUS_IGNORE);
   MPI_Win_unlock(kTarget, guarding);
-  if (is("recovered")) cue(kMate), await(kMate);
+  if (recovers()) cue(kMate), await(kMate);
   cue(kWriter);
 }
 

@@ -7,15 +7,6 @@
 
 #include "stop_in_write.h"
 
-static int is_stopped(int process) {
-  char path[32], state = 0;
-  snprintf(path, sizeof path, "/proc/%d/stat", process);
-  FILE* file = fopen(path, "r");
-  const int found = fscanf(file, "%*d %*s %c", &state);
-  fclose(file);
-  return found == 1 && state == 'T';
-}
-
 int main(int argc, char** argv) {
   const int control = strcmp(argv[argc - 1], "control") == 0;
   int rank, sleeper = getpid(), *base, value = 7, ok = 1;
