@@ -4,14 +4,10 @@
 #include <cctype>
 #include <utility>
 
+#include "fortran/check/branches.hpp"
+
 namespace tidelock::fortran::check {
 namespace {
-
-bool remove_prefix(Text& text, Text prefix) {
-  if (!text.starts_with(prefix)) return false;
-  text = trimmed(text.substr(prefix.size()));
-  return true;
-}
 
 // A type's name has a capital, which tells it from its constructor's.
 std::string as_type(Text wanted) {
@@ -85,6 +81,8 @@ class Reader {
     procedure_ = open_.back().scope;
     in_code_ = has_branched_ = has_label_ = false;
     loops_ = 0;
+    idle_ = Branches(Branches::Reasoning::kFull);
+    selections_ = {};
   }
 
   // symtree: 'y' || symbol: 'y'
@@ -150,14 +148,16 @@ class Reader {
           indent < open_.back().indent) {
         open_.pop_back();
       }
-      follow_branches(line, indent);
+      dropped_.follow(line, indent);
+      idle_.follow(line, indent);
     }
     statement_ = line;
     for (const Text word : {"IF ", "SELECT ", "GOTO ", "DO WHILE "})
       has_branched_ |= line.starts_with(word);
     if (line.starts_with("DO ")) ++loops_;
     if (line.starts_with("END DO")) --loops_;
-    if (dead_from_) return;
+    selections_.follow(line, procedure_->calls);
+    if (dropped_.is_dead()) return;
     read_functions(line);
     if (!remove_prefix(line, "CALL ")) return;
     const Text name = trimmed(take_until(line, "("));
@@ -179,6 +179,7 @@ class Reader {
 
   void add_call(Text name, Text arguments) {
     Call call{name, {}, open_.back().scope, has_branched_, has_label_ || loops_ > 0};
+    call.never_runs = idle_.is_dead();
     for (Text group : split(take_group(arguments), ' ')) {
       Text argument = take_group(group);
       const std::vector<Text> words = split(argument, ' ');
@@ -188,18 +189,6 @@ class Reader {
       call.arguments.push_back(trimmed(argument));
     }
     procedure_->calls.push_back(std::move(call));
-  }
-
-  // Programs choose between calls by constants, such as the kind of their reals.
-  void follow_branches(Text line, std::size_t indent) {
-    if (dead_from_ && indent > *dead_from_) return;
-    const bool is_else = remove_prefix(line, "ELSE");
-    if (!is_else && !line.starts_with("IF ") && line != "ENDIF") return;
-    if (!is_else) std::erase(decided_, indent);
-    const bool decided = !decided_.empty() && decided_.back() == indent;
-    dead_from_.reset();
-    if (decided || line == "IF .false.") dead_from_ = indent;
-    if (!decided && line == "IF .true.") decided_.push_back(indent);
   }
 
   std::deque<Scope>& scopes_;
@@ -213,9 +202,9 @@ class Reader {
   int loops_ = 0;   // that are open
   Text statement_;  // the last, until a construct's symbols have followed it
   Text associations_;
-  // These two name `if` constructs by their indentation.
-  std::optional<std::size_t> dead_from_;
-  std::vector<std::size_t> decided_;  // an earlier branch is always taken
+  Branches dropped_{Branches::Reasoning::kCompilers};
+  Branches idle_{Branches::Reasoning::kFull};
+  Selections selections_;
 };
 
 }  // namespace

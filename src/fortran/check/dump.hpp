@@ -30,8 +30,9 @@ struct Call {
   Text name;
   std::vector<Text> arguments;  // in the order of the dummies
   const Scope* scope;
-  bool follows_branch;  // so its procedure may return without it
-  bool may_repeat;      // so it may come after a call that stands below it
+  bool follows_branch;      // so its procedure may return without it
+  bool may_repeat;          // so it may come after a call that stands below it
+  bool never_runs = false;  // constants rule it out, but the compiler keeps it
 };
 
 // A program unit, a procedure, or a construct with names of its own.

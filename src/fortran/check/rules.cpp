@@ -229,7 +229,9 @@ std::vector<Finding> find_faults(const std::deque<Dump>& dumps) {
   for (const Dump& dump : dumps) {
     Rules rules(dump, callees, findings);
     for (const Scope& scope : dump.scopes) {
-      for (const Call& call : scope.calls) rules.check(call);
+      for (const Call& call : scope.calls) {
+        if (!call.never_runs) rules.check(call);
+      }
     }
   }
   return findings;

@@ -33,6 +33,12 @@ Text trimmed(Text text) {
   return text.substr(0, text.find_last_not_of(' ') + 1);
 }
 
+bool remove_prefix(Text& text, Text prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text = trimmed(text.substr(prefix.size()));
+  return true;
+}
+
 Text take_until(Text& text, Text ends) {
   return take(text, ends.size() == 1 ? text.find(ends[0]) : text.find_first_of(ends));
 }

@@ -12,6 +12,8 @@ using Text = std::string_view;
 
 inline bool contains(Text text, Text part) { return text.find(part) != Text::npos; }
 Text trimmed(Text text);
+// Returns whether `text` began with it. The rest is trimmed.
+bool remove_prefix(Text& text, Text prefix);
 // Removes and returns what comes before the first of `ends`, which stays.
 Text take_until(Text& text, Text ends);
 Text take_line(Text& text);

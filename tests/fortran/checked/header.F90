@@ -107,3 +107,41 @@ subroutine kinds(room, n)
   call MPI_Bcast(y, 8, MPI_REAL, 0, MPI_COMM_SELF, e) ! warning
   call MPI_Bcast(room, n, MPI_REAL, 0, MPI_COMM_SELF, e) ! warning
 end subroutine
+
+subroutine never(n)
+  include 'mpif.h'
+  integer :: n, q, e, i, field(4, 4)
+  if (kind(n) == 8 .and. n > 1) POST(field(1, :))
+  if (.not. (n > 1 .or. kind(n) == 4)) POST(field(1, :))
+end subroutine
+
+subroutine sometimes(n)
+  include 'mpif.h'
+  integer :: n, q, e, i, field(4, 4)
+  if (kind(n) == 4 .and. n > 1) POST(field(1, :)) ! error
+  do i = 5, kind(n)
+    POST(field(1, :))
+  end do
+  do i = 5, kind(n), -1
+    POST(field(1, :)) ! error
+  end do
+  select case (kind(n))
+  case (1, 8:)
+    POST(field(1, :))
+  case default
+    POST(field(1, :))
+  case (2:4)
+    select case (n)
+    case (1)
+      POST(field(1, :)) ! error
+    case default
+      POST(field(1, :)) ! error
+    end select
+  end select
+  select case ('up ')
+  case ('u', 'upwind')
+    POST(field(1, :))
+  case default
+    POST(field(1, :)) ! error
+  end select
+end subroutine
