@@ -29,9 +29,12 @@ constexpr std::uintptr_t kSmallestPage = 4096;
 constexpr int kGenerations = 3;
 constexpr ssize_t kMostYoung = 4096;  // more than a running collector leaves
 
+// An object's end may let another thread in, which must then find the rest. Only the GIL's holder
+// takes from the list.
 int drop_ended(void* /*unused*/) {
-  for (Reference* next = ended.exchange(nullptr); next != nullptr;) {
-    const std::unique_ptr<Reference> reference(std::exchange(next, next->next));
+  for (Reference* first = nullptr; (first = ended.load()) != nullptr;) {
+    if (!ended.compare_exchange_weak(first, first->next)) continue;
+    const std::unique_ptr<Reference> reference(first);
     Py_DecRef(reference->object);
   }
   return 0;
