@@ -202,6 +202,15 @@ void refuse_stopped_holder(const Storage& storage) {
   }
 }
 
+struct Waiter {
+  explicit Waiter(Storage& at) : storage(at) { ++storage.waiters; }
+  ~Waiter() { --storage.waiters; }
+  Waiter(const Waiter&) = delete;
+  Waiter& operator=(const Waiter&) = delete;
+
+  Storage& storage;
+};
+
 // Returns how long it slept. Waits are counted in naps, so that a pause is no part of them.
 Time nap(Time waited) {
   const Time length = std::clamp(waited / 16, kShortestNap, kLongestNap);
@@ -231,7 +240,11 @@ Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need, std::defer_lo
 
 Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need, ContextId team)
     : Guard(storage, bytes, use, need, std::defer_lock, team) {
-  while (!step(true)) count_wait(nap(waited_));
+  if (step(true)) return;
+  const Waiter waiter(storage_);
+  do {
+    count_wait(nap(waited_));
+  } while (!step(true));
 }
 
 Guard::~Guard() {

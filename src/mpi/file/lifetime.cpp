@@ -219,6 +219,7 @@ struct Settled {
   bool any_said = false;  // unknown, and so false, if the file is revoked
   bool is_revoked = false;
   std::optional<Error> upset;  // a revocation, or the absence of a rank
+  Member lowest_voter = 0;     // unlike `is_first`, the same at all. Zero if the file is revoked
 };
 
 // A collective that fails may do so at only some ranks. This ends alike at every survivor, unless
@@ -246,7 +247,10 @@ Settled settle(Comm& comm, FirstError& first_error, bool says = false, Held* hel
   int first = 0;
   while (first < comm.rank() && port::failed(comm.group->job_rank(first))) ++first;
   const bool is_revoked = error != nullptr;
-  return {first == comm.rank(), !is_revoked && (outcome.flags & kSilent) == 0, is_revoked, upset};
+  Member voter = 0;
+  while (!is_revoked && std::ranges::binary_search(outcome.failed, voter)) ++voter;
+  return {first == comm.rank(), !is_revoked && (outcome.flags & kSilent) == 0, is_revoked, upset,
+          voter};
 }
 
 void close_everywhere(File& file) {
@@ -267,7 +271,7 @@ void close_everywhere(File& file) {
     first_error.note(error);
   }
   const bool fenced = is_confirmed(window_hold());
-  auto [last_out, any_fenced, revoked, upset] = settle(comm, first_error, fenced);
+  auto [last_out, any_fenced, revoked, upset, deleter] = settle(comm, first_error, fenced);
   if (last_out) file.shared_pointer.remove_name();
   if (!deletes) return first_error.throw_if_bad(comm);
   // Another handle on the same file may have deleted it.
@@ -284,23 +288,31 @@ void close_everywhere(File& file) {
     last_out = after.is_first && !comm.failed().empty();
     any_fenced = after.any_said;  // the only holder may have died
     revoked = after.is_revoked;
+    deleter = after.lowest_voter;
     if (first_error.good()) return;
   }
-  if (revoked) {
-    attempt([&] { delete_if_unguarded(file, deletion); });
-  } else if (any_fenced) {  // a turn again, by agreements, which outlive a death
-    Held held;
-    if (last_out) attempt([&] { held = deletion.lock(); });
-    settle(comm, first_error, false, held ? &held : nullptr);
-    FirstError loss(comm);
-    loss.attempt(refuse_if_replaced);
-    const Settled lost = settle(comm, first_error, !loss.good(), held ? &held : nullptr);
-    if (held && lost.is_first && !lost.any_said && !lost.is_revoked)
-      attempt([&] { deletion.remove(); });
-  } else if (last_out) {
-    attempt([&] { deletion.run_alone(); });
+  // If the rank that was to delete dies first, the next takes over.
+  while (true) {
+    if (revoked) {
+      attempt([&] { delete_if_unguarded(file, deletion); });
+    } else if (any_fenced) {  // a turn again, by agreements, which outlive a death
+      Held held;
+      if (last_out) attempt([&] { held = deletion.lock(); });
+      settle(comm, first_error, false, held ? &held : nullptr);
+      FirstError loss(comm);
+      loss.attempt(refuse_if_replaced);
+      const Settled lost = settle(comm, first_error, !loss.good(), held ? &held : nullptr);
+      if (held && lost.is_first && !lost.any_said && !lost.is_revoked)
+        attempt([&] { deletion.remove(); });
+    } else if (last_out) {
+      attempt([&] { deletion.run_alone(); });
+    }
+    const Settled after = settle(comm, first_error, fenced);
+    if (after.lowest_voter <= std::exchange(deleter, after.lowest_voter)) break;
+    last_out = after.is_first;
+    any_fenced = after.any_said;
+    if (last_out) file.shared_pointer.remove_name();
   }
-  settle(comm, first_error);
   first_error.throw_if_bad(comm);
 }
 

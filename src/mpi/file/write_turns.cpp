@@ -84,11 +84,13 @@ Routine WriteTurns::run(ByteSpan bytes, std::function<void()> write) {
     first_error_.attempt(write);
     is_due = false;
   };
-  const std::function<bool()> may_try = [&] { return !is_due || is_behind_none(); };
+  const std::function<bool()> may_meet = [&] {
+    return !is_due || is_behind_none() || access_.storage.waiters > 0;
+  };
   for (int in_vain = 0;; nap(in_vain++)) {
-    co_await exchange_.until(may_try);
+    co_await exchange_.until(may_meet);
     bool has_lock = false;
-    first_error_.attempt([&] { has_lock = is_due && guard_->try_and_park(); });
+    first_error_.attempt([&] { has_lock = is_due && is_behind_none() && guard_->try_and_park(); });
     // With nothing to confirm, no lock is kept while the program is outside the library.
     if (!anyone_confirms_ && std::exchange(has_lock, false)) {
       first_error_.attempt(refuse_if_known_replaced);
