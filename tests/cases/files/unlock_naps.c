@@ -8,7 +8,7 @@
 #include <unistd.h>
 
 static int rank;
-static volatile long is_unlocking, longest, total;  // in nanoseconds
+static _Thread_local volatile long is_watched, longest, total;  // in nanoseconds
 
 static void mark(const char* name) { fclose(fopen(name, "w")); }
 static void await(const char* name) {
@@ -17,9 +17,9 @@ static void await(const char* name) {
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 int nanosleep(const struct timespec* length, struct timespec* left) {
-  if (is_unlocking) {
+  if (is_watched) {
     if (length->tv_nsec > longest) longest = length->tv_nsec;
-    if ((total += length->tv_nsec) > 100000000) mark("napped");
+    if ((total += length->tv_nsec) > 100000000) is_watched = 0, mark("napped");
   }
   return (int)syscall(SYS_nanosleep, length, left);
 }
@@ -48,9 +48,9 @@ int main(int argc, char** argv) {
     await(rank == 0 ? "writing" : "napped");
     error = MPI_File_iwrite_at_all(file, rank, "w", 1, MPI_CHAR, &request);
   }
-  is_unlocking = rank == 0;
+  is_watched = rank == 0;
   MPI_Win_unlock((rank + 1) % 3, win);
-  is_unlocking = 0;
+  is_watched = 0;
   if (rank != 2) error |= MPI_Wait(&request, MPI_STATUS_IGNORE);
   printf("RESULT name=unlock_naps ok=%d longest=%ld\n", !error && longest <= 2000000, longest);
   MPI_File_close(&file);
