@@ -54,6 +54,24 @@ def test_a_member_on_most_machines_leaves_the_one_where_it_failed(
     assert ensemble.done() == {"0": 2}
 
 
+@pytest.mark.parametrize("fate", ["early-exit", "abort", "exit", "exit-0"])
+@pytest.mark.parametrize("bad", [0, 1])
+def test_a_member_leaves_the_machine_whose_rank_failed_first(
+    ensemble: Ensemble, fate: str, bad: int
+) -> None:
+    """The rank on the healthy machine fails too, when it hears of that."""
+    model = ensemble.mpi.program("members/bad_host")
+    script = f"""
+    [ -e first-$PPID ] && place=0 || place=1
+    [ $TIDELOCK_ATTEMPT/$place != 1/{bad} ] || touch ../bad-$PPID
+    [ ! -e ../bad-$PPID ] || exec {model} {fate}
+    exec {model} none
+    """
+    options = "--members 1 -n 2 --machines 3 --slots 1"
+    ensemble.run(options, "--prepare", "touch first-$PPID", command=shell(script))
+    assert causes(ensemble) == {"0": ["program", None]}
+
+
 def test_a_program_that_cannot_be_run_fails_no_member(ensemble: Ensemble) -> None:
     for interpreter, status in ("/absent", 126), ("/bin/sh", 0):
         (ensemble.home / "script").write_text(f"#!{interpreter}\n")

@@ -45,10 +45,23 @@ std::optional<AttemptState> LaterWorlds::attempt_state(WorldId id) const {
   return state;
 }
 
+std::optional<MachineId> LaterWorlds::place_of_loss(const World& world) const {
+  const WorldProgress& progress = world.watch.judge.progress();
+  if (!progress.any_lost ||
+      !world.watch.judge.is_failure({progress.lost_rank, progress.lost_status}))
+    return std::nullopt;
+  return directory_.machine_of(progress.lost_rank);
+}
+
+// Healthy ranks exit with a failure too, once they hear of an abort or a death.
 MachineId LaterWorlds::place_of_failure(WorldId id, const World& world) const {
   const WorldProgress& progress = world.watch.judge.progress();
   const AttemptCause cause = world.attempt.result.cause;
   if (cause != AttemptCause::kPrepare && cause != AttemptCause::kCheck) {
+    if (cause == AttemptCause::kProgram) {
+      if (world.abort) return world.abort->origin;
+      if (const auto place = place_of_loss(world)) return *place;
+    }
     if (progress.exit_code != 0) return progress.exit_machine;
     if (world.abort) return world.abort->origin;
   }

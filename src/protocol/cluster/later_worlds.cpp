@@ -182,9 +182,10 @@ void LaterWorlds::abort(WorldId id, const Verdict& verdict, Time now) {
   }
 }
 
+// An abort that follows a rank's death has its origin there. Later losses may be its own doing.
 void LaterWorlds::note_abort(World& world, const Verdict& verdict, Time now) {
   world.abort = {.clock_ns = gossip_.detector().shared_clock(now).count(),
-                 .origin = self_,
+                 .origin = place_of_loss(world).value_or(self_),
                  .aborted = true,
                  .status = verdict.status,
                  .reason = verdict.reason.substr(0, VerdictNotice::kLongestReason)};
@@ -295,7 +296,9 @@ void LaterWorlds::hear(WorldId id, const WorldReport& report) {
   if (world == nullptr) return;
   world->watch.judge.merge(report.progress);
   world->attempt.merge(report.attempt);
-  const auto order = [](const VerdictNotice& its) { return std::pair(its.clock_ns, its.origin); };
+  const auto order = [](const VerdictNotice& its) {
+    return std::tie(its.clock_ns, its.origin, its.status, its.reason);
+  };
   if (report.abort && (!world->abort || order(*report.abort) < order(*world->abort))) {
     world->abort = report.abort;
   }

@@ -100,6 +100,7 @@ class LaterWorlds {
   void report(WorldId id, World& world, Time now);
   void follow_own_ranks(WorldId id, World& world, Time now);
   void follow_attempt(World& world, Time now);
+  std::optional<MachineId> place_of_loss(const World& world) const;
   MachineId place_of_failure(WorldId id, const World& world) const;
   AttemptResult result_of(WorldId id, const World& world) const;
   bool takes_no_attempts(MachineId id) const;
