@@ -12,4 +12,12 @@ Found by a tester (a model).
 
 **Tests.** `ensemble/negated_check`, `ensemble/prepare_blank`, `test_a_later_program_that_only_the_starting_folder_has_is_named`.
 
-**Still open.** Only a wrapper itself knows that its argument is a program, so one that hides its error is not caught. To refuse every such word would refuse a check that names a file which it expects to be absent. `ensemble/silent_wrapper` is expected to fail.
+## Behind a wrapper
+
+Only a wrapper itself knows that its argument is a program. So `! quietly ./blew_up.sh` passed, and so did a wrapper that printed its error. To refuse every such word would refuse a check that names a file which it expects to be absent, or a wrapper that changes its folder.
+
+The evidence is the status 127, which `!` and `if` throw away. So where a check's condition names a program of the starting folder, a shell function now runs that condition, and ends the check at 127. Any wrapper's message that it found no such program counts too.
+
+A wrapper that drops both the message and the status has itself answered for the script. Nothing outside it can tell that from a true answer.
+
+Other commands run as they were written. `ensemble/silent_wrapper` and `test_a_check_cannot_pass_because_its_wrapper_finds_no_script` fail without it.

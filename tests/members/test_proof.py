@@ -12,7 +12,7 @@ import pytest
 from harness.process import eventually, send_signal, state
 from members.conftest import Ensemble
 from members.machines import engine_of
-from members.test_attempts import causes, is_gone, read, shell
+from members.test_attempts import causes, is_gone, named, read, shell
 from members.test_losses import start_share
 
 # Only first attempts wait.
@@ -125,6 +125,26 @@ def test_a_warning_before_the_ranks_start_costs_no_attempt(ensemble: Ensemble) -
     assert causes(ensemble) == {"0": ["killed", None], "1": [None]}
 
 
+@pytest.mark.parametrize("name", ["SIGUSR1", "SIGUSR2"])
+def test_a_warning_that_ends_a_prepare_command_fails_no_member(
+    ensemble: Ensemble, name: str
+) -> None:
+    run = ensemble.start(ONE, "--prepare", WAIT, command=["true"])
+    command = await_pid(ensemble)
+    for pid in engine_of(command), command:
+        os.kill(pid, signal.Signals[name])
+    assert "after a warning, its prepare command" in ensemble.end(run, 0).stderr
+    assert causes(ensemble) == {"0": ["killed", None]}
+
+
+def test_a_filter_may_finish_when_nothing_else_may_linger(ensemble: Ensemble) -> None:
+    """Its input ends only when the monitor is killed."""
+    script = """mkfifo pipe; sh -c 'touch reading; exec sort' < pipe > sorted &
+    exec > pipe; until [ -e reading ]; do sleep 0.02; done; sleep 600 & echo b; echo a"""
+    ensemble.run(ONE, "--linger", "0", command=shell(script))
+    assert read(ensemble, "0/done/sorted") == "a\nb\n"
+
+
 def test_a_failure_after_a_warning_keeps_its_reason(ensemble: Ensemble) -> None:
     run = ensemble.start(ONE, command=shell(f"trap 'exit 3' USR1; {WAIT}"))
     await_pid(ensemble)
@@ -179,6 +199,26 @@ def test_a_check_command_of_the_attempts_own_comes_before_its_template(ensemble:
     prepare = f"sed s/9/0/ {ensemble.home}/check > check; chmod +x check"
     ensemble.run(ONE, "--prepare", prepare, "--check", "./check")
     assert ensemble.done() == {"0": 1}
+
+
+@pytest.mark.parametrize("member", ["plain", "12:00"])
+def test_a_bare_name_is_looked_for_in_the_attempts_folder_first(
+    ensemble: Ensemble, member: str
+) -> None:
+    (ensemble.home / "check").write_text("#!/bin/sh\nexit 0\n")
+    (ensemble.home / "check").chmod(0o755)
+    prepare = f"sed s/0/9/ {ensemble.home}/check > check; chmod +x check"
+    options = f"{named(ensemble, member)} -n 1 --slots 1 --check check"
+    assert "status 9" in ensemble.run(options, "--prepare", prepare, status=1).stderr
+
+
+def test_a_commands_first_word_may_name_the_member(ensemble: Ensemble) -> None:
+    (ensemble.home / "0").mkdir()
+    (ensemble.home / "0/step").write_text("#!/bin/sh\necho $1 >> steps\n")
+    (ensemble.home / "0/step").chmod(0o755)
+    commands = ["--prepare", "./$TIDELOCK_MEMBER/step a", "--check", '"${TIDELOCK_MEMBER}"/step b']
+    ensemble.run(ONE, *commands)
+    assert read(ensemble, "0/done/steps") == "a\nb\n"
 
 
 @pytest.mark.parametrize("link", ["ln", "ln -s"])
@@ -314,6 +354,33 @@ def test_a_check_cannot_pass_for_want_of_its_program(ensemble: Ensemble) -> None
     ):
         said = ensemble.run(ONE, "--retry-failed", "--check", text, command=["true"], status=1)
         assert "step is not in the attempt's folder" in said.stderr, text
+
+
+def test_a_check_cannot_pass_because_its_wrapper_finds_no_script(ensemble: Ensemble) -> None:
+    for name, text in {
+        "step": "exit 1",
+        "quietly": '"$@" 2> /dev/null',
+        "loudly": '"$@" || exit 1',
+        "at_top": 'cd $TOP && [ "${A-b}" = b ] && "$@"',
+    }.items():
+        (ensemble.home / name).write_text(f"#!/bin/sh\n{text}\n")
+        (ensemble.home / name).chmod(0o755)
+    settings = {"command": ["true"], "env": {"TOP": str(ensemble.home)}}
+    for text in (
+        "! quietly ./step",
+        "test -e stdout && ! A=b timeout 60 $TOP/quietly ./step",
+        "if quietly ./step; then false; fi",
+        "! quietly ./step | grep NaN",
+        "$TOP/loudly ./step || true",
+    ):
+        said = ensemble.run(ONE, "--retry-failed", "--check", text, status=1, **settings).stderr
+        assert "./step is not in the attempt's folder" in said, text
+    right = """set -e; q() { at_top "$@"; }; ! q ./step  # ! quietly ./step
+    if ! A=b at_top ./step && ! grep ./step stdout && ! ls ./step; then
+      echo '; ! q ./step' > said; fi
+    bash -c 'true; ! at_top ./step'"""
+    ensemble.run(ONE, "--retry-failed", "--check", right, **settings)
+    assert read(ensemble, "0/done/said") == "; ! q ./step\n"
 
 
 def test_a_command_that_finds_its_programs_is_not_refused(ensemble: Ensemble) -> None:

@@ -1,5 +1,8 @@
 #include "launch/machine/attempt_folder.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <array>
 #include <filesystem>
@@ -49,6 +52,21 @@ AttemptFolder::Opened& AttemptFolder::opened() {
   const std::lock_guard lock(mutex_);
   if (!opened_) opened_.emplace(setup_);
   return *opened_;
+}
+
+Fd AttemptFolder::open(const std::string& name, int flags) try {
+  return opened().folder.open_descriptor(name, flags);
+} catch (const FileError& error) {
+  if (error.code() != EACCES) throw;
+  const std::string path = own_path() + "/" + name;
+  struct stat was {};
+  if (lstat(path.c_str(), &was) != 0 || !S_ISREG(was.st_mode) || was.st_nlink != 1 ||
+      chmod(path.c_str(), was.st_mode | S_IWUSR) != 0)
+    throw;
+  Fd file(::open(path.c_str(), (flags & ~O_CREAT) | O_CLOEXEC));
+  chmod(path.c_str(), was.st_mode);
+  if (!file) throw;
+  return file;
 }
 
 void AttemptFolder::close() {

@@ -16,9 +16,8 @@ class AttemptFolder {
   explicit AttemptFolder(AttemptSetup setup) : setup_(std::move(setup)) {}
 
   const AttemptSetup& setup() const { return setup_; }
-  Fd open(const std::string& name, int flags) {
-    return opened().folder.open_descriptor(name, flags);
-  }
+  // For writing, even if the attempt has write-protected that file of its own.
+  Fd open(const std::string& name, int flags);
   // It is opened anew at its next use. No other thread may be using it.
   void close();
   // Removes the name if it is a link to what may be the output of any ensemble's earlier attempt.

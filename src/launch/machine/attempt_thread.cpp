@@ -75,6 +75,7 @@ Fd AttemptThread::open_lifeline() {
 
 void AttemptThread::watch(Source source) {
   is_preparing_ = source.writer == Writer::kPrepare;
+  is_checking_ = source.writer == Writer::kCheck;
   const auto place = sources_.insert(sources_.end(), std::move(source));
   poller_.watch(place->pipe.get(), EPOLLIN, [this, place](std::uint32_t) {
     if (read_some(*place) != 0) return;
@@ -121,8 +122,10 @@ void AttemptThread::note_error(const File& file, int error) {
 void AttemptThread::open(File& file, int flags) try {
   file.fd = folder_->open(file.name, O_WRONLY | O_CREAT | O_APPEND | flags);
 } catch (const protocol::disk::FileError& error) {
-  if (!is_preparing_ || (error.code() != ENOENT && error.code() != ESTALE))
-    note_error(file, error.code());
+  // A check may remove or close the folder, and so leave its own output no place.
+  const bool is_gone = error.code() == ENOENT || error.code() == ESTALE;
+  if (is_checking_ && (is_gone || error.code() == EACCES)) return;
+  if (!is_preparing_ || !is_gone) note_error(file, error.code());
 }
 
 void AttemptThread::start_afresh() {
@@ -139,7 +142,7 @@ void AttemptThread::write(File& file) {
   if (file.unwritten.empty()) return;
   if (is_preparing_ && is_removed(file.fd)) file.fd.reset();
   if (!file.fd) open(file);
-  if (is_preparing_ && !file.fd) return keep_end(file.unwritten);
+  if ((is_preparing_ || is_checking_) && !file.fd) return keep_end(file.unwritten);
   if (is_shared_) set_lock(file.fd, F_WRLCK);
   note_error(file, write_all(file.fd.get(), std::exchange(file.unwritten, {})));
   if (is_shared_) set_lock(file.fd, F_UNLCK);

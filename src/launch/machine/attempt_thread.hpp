@@ -74,6 +74,7 @@ class AttemptThread {
   std::array<File, 2> files_;
   std::string command_output_;
   bool is_preparing_ = false;
+  bool is_checking_ = false;
   std::optional<protocol::disk::FileError> trouble_;
   bool has_ended_ = false;
 };

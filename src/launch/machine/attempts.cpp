@@ -20,6 +20,7 @@ using protocol::Verdict;
 
 constexpr Time kWatchEvery = 100ms;
 constexpr Time kLookForLeftoversEvery = 50ms;
+constexpr Time kTimeForFilters = 2s;
 constexpr Time kStepAfterKill = 400ms;
 // A second SIGTERM may spoil the ranks' saving, and the one that another host has had may be on its
 // way here too.
@@ -33,7 +34,8 @@ void write_output(const AttemptSpec& spec) {
 
 // A member can bring some errors on itself, and would then close one machine after another.
 bool lies_with_folder(const std::exception& error, const AttemptSpec& spec) try {
-  constexpr std::array kOwn{EFBIG, ENAMETOOLONG, ELOOP, EISDIR, ENOTDIR, ENOENT, EACCES, EPERM};
+  constexpr std::array kOwn{EFBIG,  ENAMETOOLONG, ELOOP, EISDIR, ENOTDIR,
+                            ENOENT, EACCES,       EPERM, EXDEV};
   const auto* of_file = dynamic_cast<const protocol::disk::FileError*>(&error);
   if (of_file == nullptr) return false;
   if (std::ranges::count(kOwn, of_file->code()) == 0 && !spec.folder->is_elsewhere(*of_file))
@@ -54,18 +56,41 @@ void require_programs(const AttemptSpec& spec, const std::string& command) {
                   *missed, origin));
 }
 
+// A filter can finish only once the others, which may hold its pipe open, are gone. Returns the
+// name of one that was killed.
+std::optional<std::string> end_strays(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
+  std::optional<std::string> name;
+  std::set<pid_t> readers;  // one may close its input before it writes
+  for (RunningClock clock(read_clock, 1s); !is_killed && clock.running() < kTimeForFilters;
+       clock.advance()) {
+    const std::vector<pid_t> strays = marked_children(spec.marks(true));
+    if (strays.empty()) break;
+    for (const pid_t stray : strays) {
+      if (reads_a_pipe(stray)) readers.insert(stray);
+      if (readers.contains(stray)) continue;
+      if (!name) name = program_name_of(stray);
+      kill(stray, SIGKILL);
+    }
+    spec.thread->turn(kLookForLeftoversEvery);
+  }
+  const auto last = kill_marked(spec.marks(!is_killed));
+  return name ? name : last;
+}
+
 // Filters and the like get as long as they do after a job.
 void collect(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
   const Plan& plan = spec.machine->plan;
   RunningClock clock(read_clock, 1s);
   spec.thread->turn(0s);
   bool any_left = true;
-  while (any_left && !is_killed && clock.running() < from_seconds(plan.limits.linger_s)) {
+  // A filter that was forked at the last moment has yet to take up its pipe.
+  const Time limit = std::max(from_seconds(plan.limits.linger_s), kLookForLeftoversEvery);
+  while (any_left && !is_killed && clock.running() < limit) {
     any_left = spec.thread->has_rank_pipes() || !marked_children(spec.marks(true)).empty();
     if (any_left) spec.thread->turn(kLookForLeftoversEvery);
     clock.advance();
   }
-  const auto killed = any_left ? kill_marked(spec.marks(!is_killed)) : std::nullopt;
+  const auto killed = any_left ? end_strays(spec, is_killed) : std::nullopt;
   write_output(spec);
   if (!is_killed) spec.folder->sync();
   while (const Fd caller{accept4(spec.late_programs.get(), nullptr, nullptr, SOCK_CLOEXEC)}) {
@@ -237,10 +262,13 @@ void Attempts::conclude_step(WorldId world, const Verdict& verdict) {
 
 void Attempts::end_step(WorldId world, const Verdict& verdict) {
   Attempt& attempt = attempts_.at(world);
+  const bool has_failed_to_prepare = attempt.step == AttemptStep::kPrepare && verdict.status != 0;
   attempt.step.reset();
   attempt.verdict.reset();
   attempt.command = 0;
   watch(world, attempt);  // so that no rank starts on a machine that is going
+  if (has_failed_to_prepare && attempt.had_warning_signal)
+    engine_->stop_attempt(world, AttemptCause::kKilled, "after a warning, " + verdict.reason);
   engine_->step_ended(world, verdict);
 }
 
@@ -361,7 +389,10 @@ void Attempts::close() {
 void Attempts::note_signal(int signal) {
   const std::string why = formatted("signal {} ({}) may have cut it short, and no --check passed",
                                     signal, strsignal(signal));
-  for (const auto& [world, attempt] : attempts_) engine_->doubt_attempt(world, why);
+  for (auto& [world, attempt] : attempts_) {
+    attempt.had_warning_signal = true;
+    engine_->doubt_attempt(world, why);
+  }
 }
 
 void Attempts::advance_clock() {

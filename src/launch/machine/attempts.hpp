@@ -48,6 +48,7 @@ class Attempts final : public protocol::AttemptHost {
     std::optional<protocol::Verdict> verdict;  // of its step, which waits for that
     AttemptStrays strays;
     bool leaves_slow = false;
+    bool had_warning_signal = false;
   };
 
   protocol::AttemptScheduler& scheduler() override { return *share_; }

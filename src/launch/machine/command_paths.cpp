@@ -3,13 +3,12 @@
 #include <fnmatch.h>
 #include <unistd.h>
 #include <boost/algorithm/string/erase.hpp>
+#include <boost/algorithm/string/replace.hpp>
 
 #include <algorithm>
 #include <cstring>
 #include <set>
 #include <utility>
-
-#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -46,6 +45,10 @@ std::string take_word(std::string_view& text) {
 bool is_in_origin(const fs::path& path, const fs::path& origin) {
   std::error_code absent;
   return path.is_relative() && path.has_parent_path() && fs::is_regular_file(origin / path, absent);
+}
+
+bool runs_in_origin(const fs::path& path, const fs::path& origin) {
+  return is_in_origin(path, origin) && access((origin / path).c_str(), X_OK) == 0;
 }
 
 bool is_anywhere_in(const fs::path& own, const fs::path& path) {
@@ -98,8 +101,7 @@ std::string skip_runners(std::string word, std::string_view& rest) {
 std::string program_in_origin(std::string word, std::string_view rest, const fs::path& origin) {
   word = skip_runners(word, rest);
   const bool is_shell = is_any_of(word, kShells);
-  if (!is_shell && !is_any_of(word, kInterpreters))
-    return is_in_origin(word, origin) && access((origin / word).c_str(), X_OK) == 0 ? word : "";
+  if (!is_shell && !is_any_of(word, kInterpreters)) return runs_in_origin(word, origin) ? word : "";
   bool is_text = false;
   for (word = take_word(rest); word.starts_with('-'); word = take_word(rest))
     is_text |= word.ends_with('c');
@@ -112,15 +114,21 @@ bool has(std::string_view text, std::string_view part) {
   return text.find(part) != std::string_view::npos;
 }
 
-// For where the text does not tell which of an interpreter's words is its script.
+// For where the text does not tell which of an interpreter's or a wrapper's words is its script.
 std::string script_said_missing(std::string word, std::string_view rest, const fs::path& origin,
                                 const std::string& output) {
   word = skip_runners(word, rest);
-  if (!is_any_of(word, kShells) && !is_any_of(word, kInterpreters)) return "";
+  const bool interprets = is_any_of(word, kShells) || is_any_of(word, kInterpreters);
+  const bool is_users = has(word, "/");  // and so no `ls` or `rm`
   const Strings lines = split(output, "\n");
   while (!(word = take_word(rest)).empty()) {
-    const auto misses_it = [&](auto& line) { return has(line, word) && has(line, "No such file"); };
-    if (is_in_origin(fs::path(".") / word, origin) && std::ranges::any_of(lines, misses_it)) break;
+    const auto misses_it = [&](const std::string& line) {
+      return line.ends_with(word + ": not found") ||
+             ((interprets || is_users) && has(line, word) && has(line, "No such file"));
+    };
+    if ((interprets ? is_in_origin(fs::path(".") / word, origin) : runs_in_origin(word, origin)) &&
+        std::ranges::any_of(lines, misses_it))
+      break;
   }
   return word;
 }
@@ -130,13 +138,19 @@ bool awaits_shell_text(std::string_view piece) {
   return words.size() > 1 && is_any_of(words.end()[-2], kShells) && words.back().ends_with('c');
 }
 
+struct SimpleCommand {
+  std::string text;
+  std::optional<std::size_t> start;  // in the whole text, unless it is within quotes
+};
+
 // Up to the first here-document, and without comments.
-Strings simple_commands(std::string_view text) {
-  Strings pieces(1);
+std::vector<SimpleCommand> simple_commands(std::string_view text) {
+  const std::size_t length = text.size();
+  std::vector<SimpleCommand> pieces{{"", 0}};
   char quote = 0;
   bool is_run = true;  // and no mere text
   for (; !text.empty() && !(is_run && text.starts_with("<<")); text.remove_prefix(1)) {
-    std::string& piece = pieces.back();
+    std::string& piece = pieces.back().text;
     if (quote == 0 && text[0] == '#' && (piece.empty() || std::isblank(piece.back()) != 0)) {
       text.remove_prefix(std::min(text.find('\n'), text.size()) - 1);
     } else if (text[0] == '\\' && quote != '\'' && text.size() > 1) {
@@ -150,6 +164,7 @@ Strings simple_commands(std::string_view text) {
       is_run |= quote == '"' && (text.starts_with("$(") || text[0] == '`');
       if (is_run && std::strchr("\n;&|(`", text[0]) != nullptr) {
         pieces.emplace_back();
+        if (quote == 0) pieces.back().start = length - text.size() + 1;
       } else {
         piece += text[0];
       }
@@ -170,12 +185,58 @@ bool removes(std::string_view piece, const fs::path& program) {
   return false;
 }
 
+// Takes the words that begin a condition. Returns whether there were any.
+bool take_condition(std::string_view& text) {
+  bool is_condition = false;
+  for (std::string_view rest = text;; text = rest) {
+    const std::string word = take_word(rest);
+    if (has(word, "/") || !is_any_of(word, "! if elif while until then else do {"))
+      return is_condition;
+    is_condition |= is_any_of(word, "! if elif while until");
+  }
+}
+
+// What goes before a simple command that may hand one of `origin`'s programs to a wrapper.
+std::string watch_for(std::string_view command, const fs::path& origin) {
+  const std::string first = take_word(command);
+  if (first.find_first_of("[-") == 0 || is_any_of(first, "case for time exec command type"))
+    return "";
+  for (std::string word; !(word = take_word(command)).empty();) {
+    if (runs_in_origin(word, origin))
+      return " tidelock_watch " + quote_for_shell(word) + (is_setting(first) ? " env" : "");
+  }
+  return "";
+}
+
 }  // namespace
 
-std::string with_first_word_found(const std::string& text, const fs::path& origin,
-                                  const fs::path& own) {
+std::string with_wrappers_watched(const std::string& text, const fs::path& origin) {
+  std::string watched;
+  std::size_t taken = 0;
+  for (const auto& [piece, start] : simple_commands(text)) {
+    std::string_view command = piece;
+    if (!start || !take_condition(command)) continue;
+    const std::size_t length = piece.size() - command.size();
+    const std::string call = watch_for(command, origin);
+    if (call.empty() || text.compare(*start, length, piece, 0, length) != 0) continue;
+    watched += text.substr(taken, *start + length - taken) + call;
+    taken = *start + length;
+  }
+  if (taken == 0) return text;
+  return R"(tidelock_watch() { tidelock_script=$1; shift; "$@"; set -- $?; )"
+         R"([ $1 = 127 ] || return $1; echo "$tidelock_script: not found" >&2; exit 127; }; )" +
+         watched + text.substr(taken);
+}
+
+std::string with_first_word_found(const std::string& text, const Strings& settings,
+                                  const fs::path& origin, const fs::path& own) {
   std::string_view rest = text;
-  const fs::path path = take_word(rest);
+  std::string path = take_word(rest);
+  for (const std::string& setting : settings) {
+    const std::string name = setting.substr(0, setting.find('='));
+    for (const std::string& use : {"$" + name, "${" + name + "}"})
+      boost::replace_all(path, use, setting.substr(name.size() + 1));
+  }
   std::error_code absent;
   if (!is_in_origin(path, origin) || fs::exists(own / path, absent)) return text;
   return quote_for_shell(origin / "") + text.substr(first_word_in(text));
@@ -190,20 +251,21 @@ std::optional<std::string> missed_program(const std::string& text, const std::st
   const bool may_hide_errors = output.size() >= kMostCommandOutput || has(text, "2>") ||
                                has(text, "&>") || has(text, "|&") ||
                                has(boost::erase_all_copy(text, ">&2"), ">&");
-  const Strings pieces = simple_commands(text);
+  const auto pieces = simple_commands(text);
   for (auto piece = pieces.begin(); piece != pieces.end(); ++piece) {
-    std::string_view rest = *piece;
+    std::string_view rest = piece->text;
     std::string word = take_word(rest);
     if (word.empty()) continue;
     for (; kPrefixes.contains(word) || is_setting(word); is_first = false) word = take_word(rest);
-    if (leaves_folder(*piece, origin, own)) break;
+    if (leaves_folder(piece->text, origin, own)) break;
     std::string program = program_in_origin(word, rest, origin);
     if (program.empty()) program = script_said_missing(word, rest, origin, output);
     const bool was_found = std::exchange(is_first, false) && program == word;
     if (!program.empty() && !was_found &&
         (may_hide_errors || has(output, fs::path(program).filename().string())) &&
         !is_anywhere_in(own, program) && !brought.contains(fs::path(program).filename()) &&
-        std::none_of(piece + 1, pieces.end(), [&](auto& later) { return removes(later, program); }))
+        std::none_of(piece + 1, pieces.end(),
+                     [&](auto& later) { return removes(later.text, program); }))
       return program;
     if (word != "cp" && word != "ln") continue;
     for (const fs::path source : bare_words(rest)) {

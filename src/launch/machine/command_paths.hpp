@@ -6,14 +6,21 @@
 #include <optional>
 #include <string>
 
+#include "launch/system/text.hpp"
+
 namespace tidelock::launch {
 
 // Output of this length may have been cut.
 inline constexpr std::size_t kMostCommandOutput = 1 << 20;
 
 // Puts `origin` before such a first word, unless `own` has that file. The rest stays as it is.
-std::string with_first_word_found(const std::string& text, const std::filesystem::path& origin,
+// The word may use the variables of `settings`.
+std::string with_first_word_found(const std::string& text, const Strings& settings,
+                                  const std::filesystem::path& origin,
                                   const std::filesystem::path& own);
+// A condition takes any failure for an answer. So where one names a program of `origin`'s, the
+// status 127 now ends the command, which says that this program was not found.
+std::string with_wrappers_watched(const std::string& text, const std::filesystem::path& origin);
 // For a command that has run: a later one of its programs that only `origin` has. The shell may
 // have gone on without it, and even succeeded.
 std::optional<std::string> missed_program(const std::string& text, const std::string& output,

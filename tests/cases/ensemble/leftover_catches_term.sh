@@ -5,12 +5,14 @@
 . "$(dirname "$0")/../lib/common.sh"
 cat > step <<END
 trap '${control:+kill -SEGV \$\$;} exit 143' TERM
+touch catching
 while [ -e /proc/\$1 ]; do sleep 0.05; done
 echo \$\$ > $WORK/pid
 while [ \$TIDELOCK_ATTEMPT = 1 ]; do sleep 0.05; done
 echo whole > result
 END
-setsid -w timeout -k 5 60 "$BIN/tidelock" ensemble --state runs --members 1 -n 1 --max-retries 1 -- sh -c "sh $WORK/step \$\$ &" < /dev/null &
+setsid -w timeout -k 5 60 "$BIN/tidelock" ensemble --state runs --members 1 -n 1 --max-retries 1 -- \
+  sh -c "sh $WORK/step \$\$ & until [ -e catching ]; do sleep 0.05; done" < /dev/null &
 for _ in {1..400}; do [[ -s pid ]] || sleep 0.05; done
 kill "$(cat pid)" || exit 2
 wait
