@@ -18,3 +18,7 @@ With that thread's `mkdir` put off by 100 ms, the test failed 4 runs of 4 in the
 **Cost.** Two listings of the member's folder for each attempt.
 
 **Test.** `test_a_host_that_cannot_write_the_folder_fails_no_member` now counts the folders too. It failed 2 runs of 2 without the fix.
+
+## A deleted folder came back
+
+A tester (a model) noticed that this also made the deleted folder of an attempt whose prepare command had failed. That attempt had a folder, so the search now stops at it too. `test_the_deleted_folder_of_a_failed_prepare_command_stays_away` shows it.

@@ -18,6 +18,21 @@ Found by a tester (a model).
 
 Another tester (a model) let the copy reach `.tidelock` only after the next run had begun. Only the last run's members were looked at, so this one stayed done with half a result.
 
-The history now notes each member whose mark it has seen, and every run looks at those. Members of version 1 never had a mark. Writing marks for them was rejected, since their folders may be read-only. A copy that never saw such a member at all still passes for one from which it was moved away.
+The history now notes each member whose mark it has seen, and every run looks at those. Members of version 1 never had a mark. Writing marks for them was rejected, since their folders may be read-only.
 
 That costs one listing for each done member when a run begins. `test_a_copy_from_before_a_members_end_is_noticed_runs_later` fails without it.
+
+## Such a copy that never saw the member
+
+It passed for a folder from which the member had been moved away, since the second run had deleted the outer mark. So did a copy of an attempt that was still being prepared.
+
+A copy takes the names beside the members' folders at one time. So each run now leaves its number among them, as `.run-N`. Without that file, the names are older than the history, and each member that the last run saw in place must show its mark.
+
+| Not built | Why |
+|---|---|
+| Keep every outer mark for good | A scratch space that purges old files would have archived members run again |
+| A counter inside a file | A copy reads it later than the names |
+
+A copy that takes the hidden files last, or is cut short, can equal the folder after `mv runs/0 archive`, byte for byte. No rule can tell those two apart.
+
+That costs one file and one sync for each run. If that file is deleted, members that were moved away since the last run began start again. `test_a_backup_that_spans_two_runs_vouches_for_no_member_that_it_lacks` fails without it.

@@ -308,7 +308,7 @@ TEST(EnsembleFolder, ARunWhoseFolderWasDeletedMarksNothingInTheNewOne) {
   EXPECT_EQ(error_of(record), FileError::kTakenOver);
   old.log(encode_attempt("a", done));  // as if it had made its marks just before
   EXPECT_EQ(error_of([&] { old.make_attempt("a", 1); }), FileError::kTakenOver);
-  EXPECT_EQ(files.list(""), Strings{kRunFiles});
+  EXPECT_EQ(files.list(""), Strings({".run-1", kRunFiles}));
   files.make_folder("a");
   files.make_folder("a/1");  // the new run's
   EXPECT_EQ(error_of(record), FileError::kTakenOver);

@@ -1,6 +1,7 @@
 // An ensemble's folder in memory, which knows what a power cut could leave of it.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <random>
@@ -27,6 +28,10 @@ class ModelFileTree final : public FileTree {
       for (const auto& [name, child] : node->children) names.push_back(name);
     }
     return names;
+  }
+  bool holds_data(const std::string& name) override {
+    const auto does = [&](const std::string& each) { return holds_data(name + "/" + each); };
+    return std::ranges::any_of(list(name), does) || (find(name) && !find(name)->text.empty());
   }
   void append(const std::string& name, std::string_view text) override {
     const auto node = make(name, Kind::kFile);

@@ -105,6 +105,10 @@ AttemptSetup Ensemble::setup(protocol::AttemptId id) {
   StateFolder* const folder = folder_;
   const std::string name = member.name;
   const std::uint32_t known = member.prepared;
+  std::uint32_t made = known;
+  for (const ensemble::Attempt& each : member.attempts) {
+    if (each.ending == ensemble::Ending::kPrepare) made = std::max(made, each.number);
+  }
   const auto path_of = [name, files = files_](std::uint32_t number) {
     return files->path_of(attempt_folder(name, number));
   };
@@ -120,7 +124,7 @@ AttemptSetup Ensemble::setup(protocol::AttemptId id) {
   return {.folder = path_of(id.number),
           .environment = environment,
           .make_folder =
-              [=] { keep_trying(patience, [&] { folder->make_attempt(name, id.number, known); }); },
+              [=] { keep_trying(patience, [&] { folder->make_attempt(name, id.number, made); }); },
           .note_prepared = [=] { folder->mark_prepared(name, id.number, previous.get()); },
           .try_writing = [=] { folder->try_writing(); },
           .sync_files =

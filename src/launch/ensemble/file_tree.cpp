@@ -53,6 +53,22 @@ Strings RealFileTree::list(const std::string& folder) {
   return names;
 }
 
+// What cannot be read may hold anything.
+bool RealFileTree::holds_data(const std::string& name) {
+  const auto is_data = [](const fs::path& path) {
+    std::error_code unknown;
+    const fs::file_status kind = fs::symlink_status(path, unknown);
+    return is_regular_file(kind) ? fs::file_size(path, unknown) != 0 : !is_directory(kind);
+  };
+  if (is_data(path_of(name))) return true;
+  std::error_code error;
+  for (fs::recursive_directory_iterator each(path_of(name), error), end; each != end;
+       each.increment(error)) {
+    if (is_data(*each)) return true;
+  }
+  return error && error.value() != ENOTDIR;
+}
+
 void RealFileTree::append(const std::string& name, std::string_view text) {
   Fd file = open(name, O_WRONLY | O_CREAT | O_APPEND);
   insist(name, write_all(file.get(), text));

@@ -19,6 +19,8 @@ class FileTree {
   virtual std::optional<std::string> read(const std::string& name) = 0;
   virtual std::optional<std::string> read_link(const std::string& name) = 0;
   virtual Strings list(const std::string& folder) = 0;
+  // Whether it is, or holds, anything but empty files and folders.
+  virtual bool holds_data(const std::string& name) = 0;
 
   // Makes the file if need be.
   virtual void append(const std::string& name, std::string_view text) = 0;
@@ -48,6 +50,7 @@ class RealFileTree final : public FileTree {
   std::optional<std::string> read(const std::string& name) override;
   std::optional<std::string> read_link(const std::string& name) override;
   Strings list(const std::string& folder) override;
+  bool holds_data(const std::string& name) override;
   void append(const std::string& name, std::string_view text) override;
   void make_folder(const std::string& name) override;
   void make_link(const std::string& name, const std::string& target) override;

@@ -156,6 +156,7 @@ std::string encode_history(const History& history) {
                   {"version", kVersion},
                   {"command", command},
                   {"ranks", history.model.ranks},
+                  {"stamped", true},
                   {"records", std::ranges::count(rest, '\n')}}) +
          rest;
 }
@@ -165,6 +166,7 @@ History decode_history(std::string_view text, const std::string& path) try {
   const Json head = record_in(lines.at(0));
   if (head.at("version").get<int>() > kVersion) throw FileError(path, FileError::kLaterVersion);
   History history{.model = {.ranks = head.at("ranks")}, .marks_finished = head.at("version") != 1};
+  history.is_stamped = head.value("stamped", false);
   for (const Json& word : head.at("command")) history.model.command.push_back(from_exact(word));
   Reader reader(history);
   for (const std::string& line : std::span(lines).subspan(1)) {

@@ -19,6 +19,7 @@ using protocol::disk::tenure_named;
 
 constexpr std::string_view kPrepared = ".prepared-";
 constexpr std::string_view kFinished = ".finished-";
+constexpr std::string_view kStamp = ".run-";
 constexpr std::string_view kLog = "log-";
 
 std::string run_file(const std::string& name) { return formatted("{}/{}", kRunFiles, name); }
@@ -38,6 +39,9 @@ std::string outer_mark(const std::string& member) {
   return formatted("{}{:016x}", kFinished,
                    protocol::disk::checksum(std::as_bytes(std::span(member))));
 }
+
+// A copy that lacks it has listed the members' folders before that run began.
+std::string stamp_of(std::uint32_t run) { return formatted("{}{}", kStamp, run); }
 
 // Zero unless the text is the prefix and a number, as this program would write it.
 std::uint32_t number_after(std::string_view prefix, std::string_view text) {
@@ -102,14 +106,37 @@ bool has_finished_mark(const Strings& names, std::uint32_t number) {
   return std::ranges::count(names, formatted("{}{}", kFinished, number)) > 0;
 }
 
-// For a member that was done long ago. Archiving may have emptied its folder, or put anything in
-// its place.
-bool shows_only_its_start(FileTree& files, const ensemble::Member& member) try {
-  const Strings names = files.list(member.name);
-  return *prepared_before(UINT32_MAX, names, 0).begin() != 0 &&
-         std::ranges::count(names, "done") == 0 && !has_finished_mark(names, member.last_number());
-} catch (const FileError&) {
-  return false;
+// Archiving may have put anything in the place of a done member's folder.
+Strings left_of(FileTree& files, const ensemble::Member& member, bool must_be_read) try {
+  return files.list(member.name);
+} catch (const FileError& error) {
+  if (must_be_read && error.code() != ENOTDIR) throw;
+  return {};
+}
+
+// Archiving may leave behind whatever is empty, or hidden.
+bool holds_an_attempt(FileTree& files, const std::string& member, const Strings& names) {
+  const auto is_attempt = [](const std::string& name) { return number_after("", name) != 0; };
+  const auto is_filled = [&](const std::string& name) {
+    return (is_attempt(name) || number_after(kPrepared, name) != 0) &&
+           files.holds_data(formatted("{}/{}", member, name));
+  };
+  return std::ranges::any_of(names, is_attempt) && std::ranges::any_of(names, is_filled);
+}
+
+// For a member whose record says that it is done. A copy of the folder may have that record, and
+// yet lack the results. `needs_proof` if it may also lack the member's whole folder.
+bool has_finished(FileTree& files, ensemble::Member& member, const std::set<std::string>& present,
+                  bool needs_proof) {
+  const Strings names =
+      present.contains(member.name) ? left_of(files, member, needs_proof) : Strings{};
+  member.marked = has_finished_mark(names, member.last_number());
+  if (member.marked || std::ranges::count(names, "done") > 0) return true;
+  if (needs_proof)
+    return present.contains(outer_mark(member.name)) &&
+           !holds_an_attempt(files, member.name, names);
+  return *prepared_before(UINT32_MAX, names, 0).begin() == 0 ||
+         !holds_an_attempt(files, member.name, names);
 }
 
 }  // namespace
@@ -180,6 +207,11 @@ void StateFolder::publish(const std::string& name, Make make) {
   }
 }
 
+// It has text, since an empty file might be tidied away, or be left behind by archiving.
+void StateFolder::publish_mark(const std::string& name, const std::string& text) {
+  publish(name, [&](const std::string& draft) { files_.append(draft, text); });
+}
+
 // Of two runs that begin at once, one sees the other, since each makes its subfolder before it
 // looks.
 void StateFolder::shut_out_earlier_runs() {
@@ -228,6 +260,7 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
   history.begin_run(run, members, retry_failed);
   const Strings listing = files_.list("");
   const std::set<std::string> present(listing.begin(), listing.end());
+  const bool is_listing_older = history.is_stamped && !present.contains(stamp_of(last));
   std::vector<MemberAttempt> done;
   for (ensemble::Member& member : history.members) {
     if (member.state() != ensemble::MemberState::kDone) {
@@ -236,23 +269,18 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
     }
     ensemble::Attempt& attempt = member.attempts.back();
     const bool is_recent = attempt.run == last && history.marks_finished;
-    bool has_finished = true;
-    if (is_recent) {
-      const Strings names = files_.list(member.name);
-      member.marked = has_finished_mark(names, attempt.number);
-      has_finished = shows_attempts(names) ? member.marked || std::ranges::count(names, "done") > 0
-                                           : present.contains(outer_mark(member.name));
-    } else if (member.marked && present.contains(member.name)) {
-      member.marked = has_finished = !shows_only_its_start(files_, member);
-    }
-    if (!has_finished) {
+    if ((is_recent || member.marked) &&
+        !has_finished(files_, member, present, is_recent || is_listing_older)) {
       attempt.ending = Ending::kStopped;
       attempt.reason = "this folder is a copy from before its end";
       find_unrecorded(member, last);
     }
-    if (is_recent && lacks_link(member.name, attempt)) done.push_back({member.name, attempt});
+    if (member.marked && is_recent && lacks_link(member.name, attempt))
+      done.push_back({member.name, attempt});
   }
   make_links(done);
+  publish_mark(stamp_of(run_), "begun\n");
+  files_.sync("");
   publish(run_file("history"), [&](const std::string& draft) {
     files_.append(draft, encode_history(history));
     files_.sync(draft);
@@ -262,7 +290,8 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
     if (run_of_log(name) != 0 && run_of_log(name) < run_) files_.remove(run_file(name));
   }
   for (const std::string& name : listing) {
-    if (name.starts_with(kFinished)) files_.remove(name);
+    const std::uint32_t stamped = number_after(kStamp, name);
+    if (name.starts_with(kFinished) || (stamped != 0 && stamped != run_)) files_.remove(name);
   }
 }
 
@@ -283,14 +312,14 @@ History StateFolder::read_start() {
 }
 
 void StateFolder::make_attempt(const std::string& member, std::uint32_t number,
-                               std::uint32_t prepared) {
+                               std::uint32_t made) {
   try_writing();
   publish(attempt_folder(member, number), [&](const std::string& draft) {
     files_.make_folder(draft);
     files_.make_folder(member);
     // Those before it may have been cut short before they had their folders.
     const Strings names = files_.list(member);
-    for (auto each = *prepared_before(number, names, prepared).begin() + 1; each < number; ++each) {
+    for (auto each = *prepared_before(number, names, made).begin() + 1; each < number; ++each) {
       if (std::ranges::count(names, std::to_string(each)) == 0)
         files_.make_folder(attempt_folder(member, each));
     }
@@ -299,9 +328,7 @@ void StateFolder::make_attempt(const std::string& member, std::uint32_t number,
 
 void StateFolder::mark_prepared(const std::string& member, std::uint32_t number,
                                 std::uint32_t previous) {
-  publish(prepared_mark(member, number), [&](const std::string& draft) {
-    files_.append(draft, previous != 0 ? std::to_string(previous) : "");
-  });
+  publish_mark(prepared_mark(member, number), std::to_string(previous));
   files_.sync(member);
   files_.sync("");
 }
@@ -377,8 +404,7 @@ void StateFolder::record(const std::vector<MemberAttempt>& attempts) {
   std::vector<MemberAttempt> done;
   std::set<std::string, std::greater<>> marked;  // folders, of which the outermost comes last
   const auto mark = [&](const std::string& folder, const std::string& name) {
-    // An empty file might be tidied away.
-    publish(name, [&](const std::string& draft) { files_.append(draft, "done\n"); });
+    publish_mark(name, "done\n");
     marked.insert(folder);
   };
   for (const auto& [member, attempt] : attempts) {

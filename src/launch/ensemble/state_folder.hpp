@@ -43,11 +43,11 @@ class StateFolder {
   // The history as this run began. It comes before the rest. All may throw FileError::kTakenOver.
   ensemble::History read_start();
 
-  // For an attempt's machines, on any thread. `prepared` is as in the member's history.
-  void make_attempt(const std::string& member, std::uint32_t number, std::uint32_t prepared = 0);
+  // For an attempt's machines, on any thread. Attempts up to `made` are known to have had folders.
+  void make_attempt(const std::string& member, std::uint32_t number, std::uint32_t made = 0);
   void mark_prepared(const std::string& member, std::uint32_t number, std::uint32_t previous = 0);
   // The last attempt before `number` that was prepared, and whose folder has not been deleted, or
-  // 0.
+  // 0. `prepared` is as in the member's history.
   std::uint32_t previous(const std::string& member, std::uint32_t number,
                          std::uint32_t prepared = 0);
   // Fails if the run has lost the folder, or that has no room.
@@ -75,6 +75,7 @@ class StateFolder {
   // Calls make(draft), and gives what it made the name `name`.
   template <class Make>
   void publish(const std::string& name, Make make);
+  void publish_mark(const std::string& name, const std::string& text);
 
   FileTree& files_;
   const std::uint32_t run_;

@@ -61,7 +61,7 @@ struct Member {
   std::uint32_t forgiven = 0;     // attempts up to this number count against no budget
   std::uint32_t prepared = 0;     // the latest attempt whose prepare command succeeded, or 0
   std::vector<Attempt> attempts;  // by number
-  bool marked = false;            // a run has seen the mark of its done attempt in its folder
+  bool marked = false;            // the last run saw the mark of its done attempt in its folder
 
   MemberState state() const;
   std::uint32_t last_number() const { return attempts.empty() ? 0 : attempts.back().number; }
@@ -112,6 +112,7 @@ struct History {
   std::vector<Member> members;      // the listed ones first, in their order
   std::vector<std::string> events;  // about machines, as lines of `--events`
   bool marks_finished = true;       // a folder of version 1 has no such marks
+  bool is_stamped = true;           // its last run has put its number among the members' folders
 
   Tally tally() const;
   // The last run is dead, so its attempts count as stopped.

@@ -1,0 +1,77 @@
+"""A done member that was archived stays done, and one that a backup lacks does not."""
+
+import shutil
+
+import pytest
+
+from members.conftest import Ensemble
+from members.test_attempts import causes, read, shell
+
+ONE = "--members 1 -n 1 --slots 1"
+TWO = "--members 2 -n 1 --slots 1"
+MODEL = {"command": shell("echo result")}
+
+
+@pytest.mark.parametrize("copied", ["nothing", "its empty attempt"])
+def test_a_backup_that_spans_two_runs_vouches_for_no_member_that_it_lacks(
+    ensemble: Ensemble, copied: str
+) -> None:
+    ensemble.run(ONE, **MODEL)
+    backup = shutil.copytree(ensemble.state, ensemble.home / "backup", symlinks=True)
+    if copied != "nothing":
+        (backup / "1/1").mkdir(parents=True)
+    for _ in range(2):
+        ensemble.run(TWO, **MODEL)
+    shutil.rmtree(backup / ".tidelock")
+    (ensemble.state / ".tidelock").rename(backup / ".tidelock")
+    shutil.rmtree(ensemble.state)
+    backup.rename(ensemble.state)
+    ensemble.run(TWO, **MODEL)
+    assert causes(ensemble) == {"0": [None], "1": ["stopped", None]}
+    assert read(ensemble, "1/done/stdout") == "result\n"
+
+
+@pytest.mark.parametrize("runs", [1, 2])
+@pytest.mark.parametrize("left", ["nothing", "a file", "folders", "empty things", "its first mark"])
+def test_an_archived_member_stays_done(ensemble: Ensemble, left: str, runs: int) -> None:
+    for _ in range(runs):
+        ensemble.run(ONE, **MODEL)
+    member = ensemble.state / "0"
+    for path in [path for path in member.rglob("*") if path.is_symlink() or path.is_file()]:
+        is_kept = {
+            "empty things": path.lstat().st_size == 0,
+            "its first mark": path.name == ".prepared-1",
+        }
+        if not is_kept.get(left):
+            path.unlink()
+    if left == "its first mark":
+        (member / "1").rmdir()
+    if left in ("nothing", "a file"):
+        shutil.rmtree(member)
+    if left == "a file":
+        member.write_text("on tape")
+    ensemble.run(ONE, **MODEL)
+    assert causes(ensemble) == {"0": [None]} and not ensemble.done()
+
+
+def test_a_copy_of_the_records_alone_knows_what_had_been_archived(ensemble: Ensemble) -> None:
+    for _ in range(2):
+        ensemble.run(ONE, **MODEL)
+    shutil.rmtree(ensemble.state / "0")
+    ensemble.run(ONE, **MODEL)
+    [stamp] = ensemble.state.glob(".run-*")
+    stamp.unlink()
+    ensemble.run(ONE, **MODEL)
+    assert causes(ensemble) == {"0": [None]}
+
+
+def test_the_deleted_folder_of_a_failed_prepare_command_stays_away(ensemble: Ensemble) -> None:
+    ensemble.run(ONE, "--prepare", "false", status=1, **MODEL)
+    shutil.rmtree(ensemble.state / "0/1")
+    ensemble.run(ONE, "--retry-failed", **MODEL)
+    assert ensemble.done() == {"0": 2} and not (ensemble.state / "0/1").exists()
+
+
+def test_a_check_may_print_after_it_has_removed_its_folder(ensemble: Ensemble) -> None:
+    ensemble.run(ONE, "--check", "rm -r $PWD; echo archived", **MODEL)
+    assert causes(ensemble) == {"0": [None]}
