@@ -20,5 +20,22 @@ A process has only one tracer, and the leak checker is one too. `SIGKILL` makes 
 | Not built | Why |
 |---|---|
 | Trace `kill` too, by a seccomp filter | That forbids setuid helpers, and still shuts debuggers out |
-| Let the MPI library replace `sigaction`, and note each `SIGTERM` | It would cover compiled models, but no script and no Python. It is the one part left to try |
 | Watch the host's count of kills for lack of memory | It does not say whose process went, so one member's trouble would fail all the others |
+
+## A preloaded library
+
+A second prototype replaced `sigaction`, `signal`, `kill` and `waitpid` in all of a member's processes. It noted each caught `SIGTERM` and each child's death by `SIGKILL`, and excused those that the member had sent. Each row ran once.
+
+| Member | Should be noticed | Was |
+|---|---|---|
+| A script or a compiled model that exits with 0 on `SIGTERM` | Yes | Yes |
+| A leftover that catches it, or a step that is killed under its script | Yes | Yes |
+| A model that takes the signal with `sigwait`, or a script under `env -i` | Yes | No |
+| A script's own `kill -9`, or a time limit in Python's `subprocess` | No | No |
+| A script that ends its monitor from a static program, or under `env -i` | No | Yes |
+| A script with `timeout -s KILL`, which signals a group | No | Yes |
+| A right model, built with `-fsanitize=address` | No | It refused to start |
+
+Groups could be allowed for. The other right members would fail for good, so it was not kept.
+
+Linked into the model, as the MPI library is, the same code saw a compiled model's handler, also under the sanitizer. It saw neither `sigwait` nor Python's handler, and cannot see a script's. That mends none of the three cases, and would put the library between every MPI program and its signals. It was not kept either.
