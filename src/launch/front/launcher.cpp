@@ -189,7 +189,7 @@ class Launcher {
       if (agent.joining) continue;
       hosts.push_back({.machine = id_of(agent),
                        .name = name(agent),
-                       .has_ended = agent.ended || plan_.hosts[place].local,
+                       .has_ended = plan_.hosts[place].local ? !agent.hung_up : agent.ended,
                        .hung_up = agent.hung_up,
                        .output = agent.output,
                        .finalized = agent.finalized});
@@ -344,6 +344,7 @@ class Launcher {
   // A connection to another host can break while its machine runs on.
   void on_agent_lost(Entry& agent) {
     if (started_ && !plan_.hosts[agent.machine].local) return;
+    if (!agent.ended) agent.hung_up = true;
     on_ended(agent, {{"lost", "its agent ended"}, {"started", started_}});
   }
 

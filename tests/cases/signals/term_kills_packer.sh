@@ -1,13 +1,14 @@
 #!/usr/bin/env bash
 # One rank's script leaves gzip running, as it may. A scheduler then sends SIGTERM, or the signal named, to mpiexec and all of the job's
 # processes. That cuts the archive, so the status must not be 0. With "control" only gzip's input is signalled, and the status must be 0.
+# With KILL, only that rank's agent is struck, and takes gzip along.
 signal=${2:-TERM}; set -- "$1"
 . "$(dirname "$0")/../lib/common.sh"
 cat > wrapper <<'END'
 #!/bin/bash
 [[ $TIDELOCK_RANK == 0 ]] || exit 0
 sleep 100 > >(gzip > history.gz) &
-echo $! > input; echo $PPID > new; mv new engine
+echo $! > input; ps -o ppid= -p $PPID > agent; echo $PPID > new; mv new engine
 END
 chmod +x wrapper
 "$BIN/mpiexec" --timeout 40 -n 2 --machines 2 ./wrapper < /dev/null & launcher=$!
@@ -18,6 +19,6 @@ if [[ $signal == control ]]; then
   kill "$(< input)"; wait $launcher
   expect 0 $?
 fi
-family $launcher | xargs kill -"$signal" 2> /dev/null
+{ if [[ $signal == KILL ]]; then cat agent; else family $launcher; fi; } | xargs kill -"$signal" 2> /dev/null
 wait $launcher; status=$?
 result $((status == 1 || status == 143)) "status=$status"
