@@ -19,8 +19,7 @@ OutlivedLosses merged(const OutlivedLosses& one, const OutlivedLosses& other) {
 }
 
 bool covers(const OutlivedLosses& outlived, const Losses& losses) {
-  return std::ranges::none_of(checked_against(outlived, losses).shares,
-                              &OutlivedLosses::Share::lacks_one);
+  return checked_against(outlived, losses).lacking.none();
 }
 
 TEST(Outlived, SurvivorsCoverWhatEachKnewAndNoMore) {
@@ -32,12 +31,30 @@ TEST(Outlived, SurvivorsCoverWhatEachKnewAndNoMore) {
   EXPECT_FALSE(covers(both, {{}, only(901)}));
 }
 
-// A known issue, which is run by its name.
-TEST(Outlived, DISABLED_SurvivorsCoverLossesOnMachinesThatShareACount) {
-  constexpr MachineId kTwin = 3 + OutlivedLosses::kShares;
-  const OutlivedLosses both =
-      merged(outlive({{{3, 1}}, kNone}, kNone), outlive({{{kTwin, 1}}, kNone}, kNone));
-  EXPECT_TRUE(covers(both, {{{3, 1}, {kTwin, 1}}, kNone}));
+TEST(Outlived, SurvivorsCoverLossesOnAnyTwoMachines) {
+  for (MachineId other = 4; other < kNone.size(); ++other) {
+    const OutlivedLosses both =
+        merged(outlive({{{3, 1}}, kNone}, kNone), outlive({{{other, 1}}, kNone}, kNone));
+    EXPECT_TRUE(covers(both, {{{3, 1}, {other, 1}}, kNone})) << other;
+    EXPECT_FALSE(covers(both, {{{3, 2}}, kNone})) << other;
+  }
+}
+
+TEST(Outlived, AFinalMachineLeavesNoCountBehind) {
+  const OutlivedLosses later = outlive({{{3, 1}}, only(900)}, only(900));
+  EXPECT_TRUE(merged(outlive({{{900, UINT32_MAX}}, kNone}, kNone), later) == later);
+}
+
+TEST(Outlived, FitsAPacketAfterDozensOfDeathsOnEachOf1000Machines) {
+  Losses losses{{}, kNone};
+  for (MachineId machine = 0; machine < kNone.size(); ++machine) {
+    losses.failed_ranks[machine] = machine % 61;
+    losses.machines[machine] = machine % 7 == 0;
+  }
+  const WorldProgress progress{.finalized = losses.machines,
+                               .ended = losses.machines,
+                               .outlived = outlive(losses, losses.machines)};
+  EXPECT_LE(encode(Datagram{.progress = progress}).size(), kLargestPayload);
 }
 
 TEST(Outlived, ALossThatOneMachineFoundCountsUntilASurvivorKnewOfIt) {

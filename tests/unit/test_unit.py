@@ -2,8 +2,6 @@
 
 import pytest
 
-from harness.known_issues import KNOWN_ISSUE, require
-
 SHARDS = 8
 
 
@@ -11,11 +9,3 @@ SHARDS = 8
 def test_unit_tests(mpi, shard):
     env = {"GTEST_TOTAL_SHARDS": str(SHARDS), "GTEST_SHARD_INDEX": str(shard)}
     mpi.spawn(mpi.program("unit/unit_tests"), "--gtest_brief=1", env=env).wait(timeout=300)
-
-
-@KNOWN_ISSUE
-def test_two_last_survivors_cover_losses_on_machines_that_share_a_count(mpi):
-    choice = ["--gtest_also_run_disabled_tests", "--gtest_filter=Outlived.DISABLED_*"]
-    result = mpi.spawn(mpi.program("unit/unit_tests"), *choice).wait(check=False)
-    assert "1 test from 1 test suite ran" in result.stdout
-    require(result.returncode == 0, result.stdout)

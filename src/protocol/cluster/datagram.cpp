@@ -54,8 +54,8 @@ void fields(auto& io, Is<NewsItem> auto& s) {
 }
 void fields(auto& io, Is<NewsBatch> auto& s) { io(s.first, s.items, s.end, s.machines); }
 void fields(auto& io, Is<LostMachine> auto& s) { io(s.machine, s.expelled); }
-void fields(auto& io, Is<OutlivedLosses::Share> auto& s) { io(s.failed_ranks, s.lacks_one); }
-void fields(auto& io, Is<OutlivedLosses> auto& s) { io(s.shares, s.final, s.absent); }
+void fields(auto& io, Is<MachineSet> auto& s) { io(s); }
+void fields(auto& io, Is<OutlivedLosses> auto& s) { io(s.digits, s.final, s.absent, s.lacking); }
 void fields(auto& io, Is<WorldProgress> auto& s) {
   io(s.initialized, s.tolerant, s.noticed, s.any_survivor, s.exit_machine, s.exit_code, s.any_lost,
      s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine, s.window_handler,
@@ -262,6 +262,7 @@ bool is_valid(const Heartbeat& heartbeat) {
 bool is_valid(const WorldProgress& progress, const Directory& directory) {
   const std::size_t machines = directory.machines();
   return progress.exit_machine < machines &&
+         (!progress.outlived || progress.outlived->digits.size() <= OutlivedLosses::kMostDigits) &&
          (!progress.any_lost || progress.lost_rank < directory.ranks()) &&
          (!progress.lost_machine || progress.lost_machine->machine < machines);
 }

@@ -149,25 +149,21 @@ struct LostMachine {
   friend auto operator<=>(const LostMachine&, const LostMachine&) = default;
 };
 
-// What their machines knew to be lost when survivors left the job: see outlived.hpp. A packet has
-// no room for a count for each machine, so those of a large job take turns at kShares of them.
+// What their machines knew to be lost when survivors left the job: see outlived.hpp.
 struct OutlivedLosses {
-  static constexpr std::size_t kShares = 64;
+  static constexpr std::size_t kMostDigits = 32;
 
-  struct Share {
-    std::uint32_t failed_ranks = 0;  // of the first world's family, on machines that were not final
-    bool lacks_one = false;          // as some machine found at its end
-
-    friend bool operator==(const Share&, const Share&) = default;
-  };
-
-  std::vector<Share> shares;
+  // Each machine's number of failed ranks in the first world's family, or 0 if it was final. A
+  // packet has no room for a word for each machine, so there is a set for each binary digit, lowest
+  // first. The last is not empty.
+  std::vector<MachineSet> digits;
   MachineSet final;
-  MachineSet absent;  // final or silent
+  MachineSet absent;   // final or silent
+  MachineSet lacking;  // with a further loss, as some machine found at its end
 
   void resize(std::size_t machines) {
-    shares.resize(std::min(machines, kShares));
-    resize_all(machines, final, absent);
+    for (MachineSet& digit : digits) digit.resize(machines);
+    resize_all(machines, final, absent, lacking);
   }
   friend bool operator==(const OutlivedLosses&, const OutlivedLosses&) = default;
 };

@@ -167,7 +167,7 @@ std::optional<OutlivedLosses> ExitJudge::checked_outlived(const MachineSet& fina
 
 bool ExitJudge::has_outlived_all(const MachineSet& final) const {
   const std::optional<OutlivedLosses> outlived = checked_outlived(final);
-  return outlived && std::ranges::none_of(outlived->shares, &OutlivedLosses::Share::lacks_one);
+  return outlived && outlived->lacking.none();
 }
 
 bool ExitJudge::makes_losses_good(const MachineSet& final) const {

@@ -1,22 +1,32 @@
 #include "protocol/cluster/outlived.hpp"
 
-#include <algorithm>
+#include <bit>
+#include <tuple>
 
 namespace tidelock::protocol::cluster {
 namespace {
 
-constexpr std::size_t kShares = OutlivedLosses::kShares;
-
-// Higher for more knowledge. The lists only break ties, so that any order of merging will do.
-auto knowledge(const OutlivedLosses& outlived, std::size_t share) {
-  std::vector<std::size_t> final;
-  std::vector<std::size_t> absent;
-  for (std::size_t machine = share; machine < outlived.final.size(); machine += kShares) {
-    if (outlived.final[machine]) final.push_back(machine);
-    if (outlived.absent[machine]) absent.push_back(machine);
+std::uint32_t count_on(const OutlivedLosses& outlived, MachineId machine) {
+  std::uint32_t count = 0;
+  for (std::size_t place = 0; place < outlived.digits.size(); ++place) {
+    if (outlived.digits[place][machine]) count |= 1U << place;
   }
-  const auto [failed_ranks, lacks_one] = outlived.shares[share];
-  return std::tuple(final.size(), failed_ranks, absent.size(), final, absent, lacks_one);
+  return count;
+}
+
+void set_count(OutlivedLosses& outlived, MachineId machine, std::uint32_t count) {
+  std::vector<MachineSet>& digits = outlived.digits;
+  while (std::ssize(digits) < static_cast<int>(std::bit_width(count)))
+    digits.emplace_back(outlived.final.size());
+  for (std::size_t place = 0; place < digits.size(); ++place)
+    digits[place][machine] = (count >> place & 1) != 0;
+  while (!digits.empty() && digits.back().none()) digits.pop_back();
+}
+
+// Higher for more knowledge.
+auto knowledge(const OutlivedLosses& outlived, MachineId machine) {
+  return std::tuple(outlived.final[machine], count_on(outlived, machine), outlived.absent[machine],
+                    outlived.lacking[machine]);
 }
 
 }  // namespace
@@ -26,31 +36,28 @@ OutlivedLosses outlive(const Losses& losses, const MachineSet& final) {
   OutlivedLosses outlived{.final = final, .absent = losses.machines};
   outlived.resize(final.size());
   for (const auto& [machine, count] : losses.failed_ranks) {
-    if (!final[machine]) outlived.shares[machine % kShares].failed_ranks += count;
+    if (!final[machine]) set_count(outlived, machine, count);
   }
   return outlived;
 }
 
 void merge(OutlivedLosses& into, const OutlivedLosses& other) {
   if (into == other) return;
-  for (std::size_t share = 0; share < into.shares.size(); ++share) {
-    if (knowledge(into, share) >= knowledge(other, share)) continue;
-    into.shares[share] = other.shares[share];
-    for (std::size_t machine = share; machine < into.final.size(); machine += kShares) {
-      into.final[machine] = other.final[machine];
-      into.absent[machine] = other.absent[machine];
-    }
+  for (MachineId machine = 0; machine < into.final.size(); ++machine) {
+    if (knowledge(into, machine) >= knowledge(other, machine)) continue;
+    set_count(into, machine, count_on(other, machine));
+    into.final[machine] = other.final[machine];
+    into.absent[machine] = other.absent[machine];
+    into.lacking[machine] = other.lacking[machine];
   }
 }
 
 OutlivedLosses checked_against(OutlivedLosses outlived, const Losses& losses) {
-  const OutlivedLosses needed = outlive(losses, outlived.final);
-  for (std::size_t share = 0; share < outlived.shares.size(); ++share) {
-    OutlivedLosses::Share& known = outlived.shares[share];
-    known.lacks_one |= known.failed_ranks < needed.shares[share].failed_ranks;
+  for (const auto& [machine, count] : losses.failed_ranks) {
+    if (!outlived.final[machine] && count_on(outlived, machine) < count)
+      outlived.lacking.set(machine);
   }
-  for_each_machine(losses.machines - outlived.absent,
-                   [&](MachineId machine) { outlived.shares[machine % kShares].lacks_one = true; });
+  outlived.lacking |= losses.machines - outlived.absent;
   return outlived;
 }
 

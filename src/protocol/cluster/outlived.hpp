@@ -15,9 +15,9 @@ struct Losses {
 
 // For a survivor that leaves now. `losses.machines` includes the `final` ones.
 OutlivedLosses outlive(const Losses& losses, const MachineSet& final);
-// Keeps, for each share, the word of the survivor that knew more.
+// Keeps, for each machine, the word of the survivor that knew more.
 void merge(OutlivedLosses& into, const OutlivedLosses& other);
-// Marks the shares in which one of the losses was not outlived.
+// Marks the machines on which one of the losses was not outlived.
 OutlivedLosses checked_against(OutlivedLosses outlived, const Losses& losses);
 
 }  // namespace tidelock::protocol::cluster
