@@ -17,6 +17,11 @@ constexpr Time kAskEvery = 100ms;
 
 [[noreturn]] void refuse_second_machine() { throw UserError("it is in the job already", 1); }
 
+// If there are others to ask, they are tried instead.
+void await_member(const Plan& plan, Survey& survey, Time limit) {
+  plan.members.size() == 1 ? survey.wait_through_queues(limit) : survey.wait(limit);
+}
+
 // Those machines of the job that are this host, and in that state.
 std::vector<Callee> selves_in(const Plan& plan, const Json& job, std::string_view state) {
   std::vector<Callee> found;
@@ -57,7 +62,7 @@ Json await_own_absence(const Plan& plan, const Survey::Respondent& member, engin
     std::this_thread::sleep_for(kAskEvery);
     Survey survey(poller, plan.key, {member.callee});
     survey.ask("job");
-    survey.wait(kAnswerWithin);
+    await_member(plan, survey, kAnswerWithin);
     if (survey.answered() == 0) return nullptr;
     job = survey.respondents().front().answers[0];
   }
@@ -98,7 +103,7 @@ void seek_admission(Plan& plan, MachineParts& parts, engine::Poller& poller) {
   for (const Address& address : plan.members) members.push_back({address, plan.job_id()});
   Survey awake(poller, plan.key, members);
   awake.ask("job");
-  awake.wait(kAnswerWithin, members.size() / 2 + 1);
+  awake.wait_through_queues(kAnswerWithin, members.size() / 2 + 1);
   std::string trouble = "it cannot reach the job: " + awake.respondents().front().trouble();
   const Time deadline = read_clock() + kAdmitWithin;
   for (const Survey::Respondent& member : awake.respondents()) {
@@ -110,7 +115,7 @@ void seek_admission(Plan& plan, MachineParts& parts, engine::Poller& poller) {
       old_selves.push_back(one.machine.value());
     Survey survey(poller, plan.key, {member.callee});
     survey.ask("admit", {{"host", plan.hosts.back()}, {"old_selves", old_selves}});
-    survey.wait(kAdmitWithin);
+    await_member(plan, survey, kAdmitWithin);
     const Survey::Respondent& sponsor = survey.respondents().front();
     const std::string why =
         sponsor.answers.empty() ? sponsor.trouble() : sponsor.answers[0].value("error", "");

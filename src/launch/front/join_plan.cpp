@@ -38,7 +38,7 @@ Plan ask_for_plan(const std::string& name, const Address& member, const Key& key
   engine::Poller poller;
   Survey survey(poller, key, {{.address = member}});
   survey.ask("plan");
-  survey.wait(kAnswerWithin);
+  survey.wait_through_queues(kAnswerWithin);
   const Survey::Respondent& respondent = survey.respondents().front();
   if (respondent.answers.empty()) {
     throw UserError(formatted("cannot join the job on {}, at {}: {}", name, to_string(member),

@@ -14,6 +14,14 @@ constexpr Length kMaxFrameBytes = 64 << 20;
 // The first frame is empty and only proves the key, so a stranger can make us hold next to nothing.
 constexpr Length kMaxProofBytes = 16;
 
+// All zero for any other socket.
+tcp_info tcp_info_of(const Fd& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info;
+}
+
 }  // namespace
 
 Channel::Channel(engine::Poller& poller, Fd socket, Handlers handlers, std::optional<Cipher> cipher)
@@ -58,11 +66,13 @@ void Channel::close() {
 }
 
 bool Channel::host_answers() const {
-  tcp_info info{};
-  socklen_t length = sizeof info;
-  return getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &length) == 0 &&
-         info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits < 3;
+  const tcp_info info = tcp_info_of(socket_);
+  return info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits < 3;
 }
+
+bool Channel::is_connecting() const { return tcp_info_of(socket_).tcpi_state == TCP_SYN_SENT; }
+
+bool Channel::is_sending() const { return tcp_info_of(socket_).tcpi_unacked > 0; }
 
 void Channel::enqueue(std::string_view payload) {
   std::string sealed;

@@ -37,6 +37,9 @@ class Channel {
   bool host_answers() const;
   // The other side's host has taken the call and its process has not, as when that is stopped.
   bool is_on_hold() const { return !trusted_ && host_answers(); }
+  bool is_connecting() const;
+  // The other side's kernel has yet to acknowledge something.
+  bool is_sending() const;
   std::size_t unsent_bytes() const { return output_.size(); }
 
  private:

@@ -5,6 +5,7 @@
 #include "base/clock.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/network.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::launch {
 
@@ -67,6 +68,25 @@ bool Survey::complete() const {
 
 void Survey::wait(Time limit, std::size_t enough) {
   run_until(limit, [&] { return answered() >= enough || complete(); });
+}
+
+// A stopped engine's kernel takes the greeting at once, so such a one gets no more than `limit`.
+void Survey::wait_through_queues(Time limit, std::size_t enough) {
+  constexpr Time kLongestExchange = 20s;
+  constexpr Time kLookEvery = 100ms;
+  const Time began = read_clock();
+  const auto is_under_way = [&](const Respondent& each) {
+    if (!each.failure.empty() || !each.channel) return false;
+    const Time waited = read_clock() - began;
+    if (each.channel->is_connecting()) return waited + limit < timing::kHandshakeLimit;
+    return waited < kLongestExchange && (each.channel->trusted() || each.channel->is_sending());
+  };
+  Time deadline = began + limit;
+  for (Time now = began; now < deadline && answered() < enough && !complete(); now = read_clock()) {
+    wait(std::min(deadline - now, kLookEvery), enough);
+    if (answered() == 0 && std::ranges::any_of(respondents_, is_under_way))
+      deadline = read_clock() + limit;
+  }
 }
 
 void Survey::wait_for_hangups(Time limit) {

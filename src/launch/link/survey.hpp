@@ -40,6 +40,8 @@ class Survey {
   void ask(std::string_view type, const Json& question = Json::object());
   // Runs the poller until all have answered or failed, `enough` have answered, or time is up.
   void wait(Time limit, std::size_t enough = SIZE_MAX);
+  // The same. But until one has answered, `limit` does not run while packets may be in a queue.
+  void wait_through_queues(Time limit, std::size_t enough = SIZE_MAX);
 
   // Runs the poller until those that answered have closed their connections, or time is up.
   void wait_for_hangups(Time limit);

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::size_t kMostVisitors = 32;
 constexpr Time kLongestVisit = 10s;
+constexpr Time kLongestAdmission = 30s;  // its ballot may have to cross a long queue
 constexpr std::size_t kMostUnsentBytes = 1 << 20;
 
 Json describe(const std::vector<protocol::LockUser>& users) {
@@ -105,8 +106,8 @@ void AdminDesk::tick(Time now) {
     agent_.send(order.at("type").get<std::string>(), order);
   }
   visitors_.remove_if([&](const Visitor& visitor) {
-    return !visitor.channel->is_open() ||
-           (!visitor.awaits_end && now - visitor.arrived > kLongestVisit);
+    const Time limit = visitor.is_newcomer ? kLongestAdmission : kLongestVisit;
+    return !visitor.channel->is_open() || (!visitor.awaits_end && now - visitor.arrived > limit);
   });
   std::erase_if(resume_at_, [&](const auto& entry) {
     if (entry.second > now) return false;

@@ -34,6 +34,7 @@ class AdminDesk {
     Time arrived{};
     std::optional<Channel> channel;
     bool awaits_end = false;
+    bool is_newcomer = false;
     std::uint64_t admission = 0;        // the token of one that it awaits
     std::vector<MachineId> old_selves;  // the machines that its host was before
   };

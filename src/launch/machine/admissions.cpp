@@ -22,6 +22,7 @@ void AdminDesk::ask_to_admit(Visitor& visitor, const Json& request) {
     return admission_refused(visitor.admission,
                              formatted("a machine has at most {} slots", kMostSlots));
   }
+  visitor.is_newcomer = true;
   admissions_.insert(visitor.admission);
   engine_.admit(visitor.admission, host.entry());
 }

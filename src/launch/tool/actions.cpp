@@ -40,7 +40,7 @@ void give_order(const Contact& contact, const std::vector<MachineId>& machines, 
   engine::Poller poller;
   Survey survey(poller, contact.key, contact.callees(machines));
   survey.ask(type, request);
-  survey.wait(kAnswerWithin);
+  survey.wait_through_queues(kAnswerWithin);
   for (const Survey::Respondent& each : survey.respondents()) {
     if (!each.answers.empty() && !each.answers[0].contains("error")) return;
   }
@@ -58,7 +58,7 @@ std::string stop_job(const Contact& contact) {
   engine::Poller poller;
   Survey survey(poller, contact.key, contact.callees(machines));
   survey.ask("stop");
-  survey.wait(kAnswerWithin);
+  survey.wait_through_queues(kAnswerWithin);
   survey.wait_for_hangups(kStopWithin);
 
   Strings unheard;

@@ -20,7 +20,8 @@ std::optional<Json> await_result(const Contact& contact, const Json& request) {
   Survey survey(poller, contact.key, contact.callees({contact.job.at("self").get<MachineId>()}));
   for (;; std::this_thread::sleep_for(kAskEvery)) {
     survey.ask("add", request);
-    survey.wait(kAnswerWithin);
+    const bool is_first = survey.respondents().front().answers.empty();
+    is_first ? survey.wait_through_queues(kAnswerWithin) : survey.wait(kAnswerWithin);
     if (survey.answered() == 0) return std::nullopt;
     const Json& answer = survey.respondents().front().answers.back();
     if (!answer.contains("pending")) return std::optional<Json>(std::in_place, answer);

@@ -56,7 +56,8 @@ Contact ask(const Key& key, const std::vector<Callee>& callees, const std::strin
     engine::Poller poller;
     Survey survey(poller, key, {callees.begin() + first, callees.begin() + end});
     survey.ask("job");
-    survey.wait(kAnswerWithin, 1);
+    end < callees.size() ? survey.wait(kAnswerWithin, 1)
+                         : survey.wait_through_queues(kAnswerWithin, 1);
     survey.wait(100ms);
     // A machine that is cut off knows least.
     const Survey::Respondent* best = nullptr;

@@ -108,7 +108,7 @@ Json gather_status(const Contact& contact, Time interval) {
   engine::Poller poller;
   Survey survey(poller, contact.key, contact.callees(live));
   survey.ask("machine");
-  survey.wait(kAnswerWithin);
+  survey.wait_through_queues(kAnswerWithin);
   const std::size_t answered = survey.answered();
   std::this_thread::sleep_for(interval);
   survey.ask("machine");

@@ -6,6 +6,7 @@
 make_hosts 3
 [ "$2" = control ] || echo 1500 > delay
 use_late_wire 3
+know_neighbours
 sed -i 3d hosts
 start_job 100 -n 2 sh -c 'echo ready; exec sleep 100'
 on 3 timeout 60 "$BIN/tidelock" status --host 10.99.0.1 --key-file key
