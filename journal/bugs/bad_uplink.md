@@ -16,6 +16,11 @@
 
 **Cost.** Up to eight more runs of trials twice a second, while a complaint stands and the machine lacks the best grade. Nothing without a fault.
 
-**What is left,** by reading. A target whose own path is full cannot earn the grade, and still ties with such a rack.
+**A target whose own path is full** cannot earn that grade. It was given the one below, tied with the rack, and was still expelled. We found that by reading, and a case then showed it in 3 runs of 3.
+It now ranks between those two grades. A sick machine gains little by that: it stops being full once it carries nothing or holds back, and a healthy one in a mostly healthy job has the best grade.
+The cost is that a healthy machine which cannot reach most of its panel now loses to a full one, where they used to tie.
 
-**Test.** `links/bad_uplink`. Both lines expelled host 1 without the fix.
+**Tests.** `links/bad_uplink`. Each line expelled host 1 without its fix.
+
+**A lead that was ruled out.** Before the panel, a tester (a model) once saw a host in a ring that was deaf to six of seven others get its healthy neighbour expelled.
+We made it deaf to all but its predecessor, its successor or a stranger, for all packets or for TCP alone. Only the deaf host went in all six runs. `links/deaf_in_ring` keeps one of them.

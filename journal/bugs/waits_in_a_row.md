@@ -20,7 +20,8 @@ The longest calls in the simulator, in seconds:
 | 30 of 70 machines, 2 seeds | 6.6 | 5.0 | 5.4 | 5.9 | 4.2 |
 
 **What is left.** A machine that falls silent after its answer still gets the lock, and then costs 3.6 s, since a holder must survive a pause of 2 s. That lock is free within 5 s of its own fault. A long series of losses can also take several rounds of 0.6 s.
-A tester (a model) showed that `MPI_Win_lock_all` behind three cut hosts took 6.2 s. That is **open**.
+A tester (a model) showed that `MPI_Win_lock_all` behind three cut hosts took 6.2 s. That is **open**. Each silent waiter holds the exclusive intent, which must survive a pause of 2 s just as a lock does. In the simulator, three losses 3 s apart hold such a call for 9.5 s.
+`test_silent_waiters_hold_no_call_up_for_over_5_s` is expected to fail for that, and for 30 losses among 70 machines.
 
 **Paused waiters** added up too, to 8.1 s, as the same tester showed. Their machines answered, and told of a stop only after 3 s. An engine now tells a rank's targets as soon as it stops, and such a waiter counts as giving no answer. It loses nothing by that unless the queue has just sat through a fault.
 That costs a record to each machine that the rank has used, at each stop and each resumption, in jobs that have a window's handler.

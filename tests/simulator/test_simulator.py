@@ -205,6 +205,23 @@ def test_faults_in_a_row_hold_no_call_up_for_over_5_s(mpi, victims, gap):
     assert figure(output, "longest call, s", "most") < 5, output
 
 
+@KNOWN_ISSUE
+@pytest.mark.parametrize(
+    "story",
+    [
+        pytest.param([8, "--victims", 3, "--seeds", 20, "--nesting", "sound"], id="lock_all"),
+        pytest.param(
+            [70, "--victims", 30, "--seeds", 6, "--pause", 0.2],
+            id="dozens",
+            marks=pytest.mark.unsanitized,
+        ),
+    ],
+)
+def test_silent_waiters_hold_no_call_up_for_over_5_s(mpi, story):
+    output = simulate(mpi, "in-a-row", "--machines", *story)
+    require(figure(output, "longest call, s", "most") < 5, output)
+
+
 @pytest.mark.parametrize("machines", [64, pytest.param(65, marks=KNOWN_ISSUE)])
 def test_a_machine_that_is_silent_from_the_start_is_noticed_in_time(mpi, machines):
     run = mpi.spawn(mpi.program("simulator/simulator"), "silent-start", "--machines", machines)
@@ -347,6 +364,17 @@ def test_heavy_loss_holds_nobody_up_for_long(mpi, scenario, percent, seeds, comp
         options = ["--machines", 3, "--loss", percent, "--seed", first, "--seeds", seeds]
         run = mpi.spawn(mpi.program("simulator/simulator"), scenario, *options)
         assert complaint not in run.wait(timeout=900, check=False).stdout
+
+
+@pytest.mark.unsanitized
+@KNOWN_ISSUE
+def test_a_loss_of_15_percent_is_always_named_within_10_seconds(mpi):
+    """Few seeds are late, so it goes on until a set of them is."""
+    for first in range(1, 8000, 200):
+        options = ["--machines", 3, "--loss", 15, "--seed", first, "--seeds", 200]
+        run = mpi.spawn(mpi.program("simulator/simulator"), "slow", *options)
+        output = run.wait(timeout=900, check=False).stdout
+        require("is slow (loss)" not in output, output)
 
 
 @pytest.mark.unsanitized

@@ -104,26 +104,26 @@ MachineSet Stalls::involved(const MachineSet& absent, Time now) const {
   return found;
 }
 
-// Each machine's best in any standing complaint.
-std::map<MachineId, std::uint32_t> Stalls::grades(const MachineSet& absent) const {
-  std::map<MachineId, std::uint32_t> found;
+// Twice each machine's best in any standing complaint.
+std::map<MachineId, int> Stalls::grades(const MachineSet& absent) const {
+  std::map<MachineId, int> found;
   for (const auto& [pair, complaint] : complaints_) {
     const auto [a, b] = pair;
     if (complaint.version % 2 == 0 || absent[a] || absent[b]) continue;
-    found[a] = std::max(found[a], complaint.grade(0));
-    found[b] = std::max(found[b], complaint.grade(1));
+    found[a] = std::max<int>(found[a], 2 * complaint.grade(0));
+    found[b] = std::max<int>(found[b], 2 * complaint.grade(1));
   }
-  // No trial gets through a full path in time, so such a machine yields only to the best grade.
+  // No trial gets through a full path in time, so such a machine yields only to the best grade. It
+  // must not tie with the next, which machines behind a bad uplink give each other.
   for (auto& [machine, grade] : found) {
-    if (detector_.is_full(machine))
-      grade = std::max<std::uint32_t>(grade, kTrialsForGrade.size() - 1);
+    if (detector_.is_full(machine)) grade = std::max<int>(grade, 2 * kTrialsForGrade.size() - 1);
   }
   return found;
 }
 
 // The sick machine may be the one that proposes, and the last to hear how the trials went.
 MachineSet Stalls::suspects(const MachineSet& absent, Time now) const {
-  std::map<MachineId, std::uint32_t> grade = grades(absent);
+  std::map<MachineId, int> grade = grades(absent);
   MachineSet found(absent.size());
   for (const auto& [a, b] : pairs(absent, timing::kStallLimit + timing::kTrialsTake, now)) {
     if (grade[a] <= grade[b]) found.set(a);
@@ -141,10 +141,8 @@ MachineSet Stalls::culprits(const MachineSet& absent, Time age, Time now) const 
     if (complaint.grade(0) <= complaint.grade(1)) ++mentions[pair.first];
     if (complaint.grade(1) <= complaint.grade(0)) ++mentions[pair.second];
   }
-  std::map<MachineId, std::uint32_t> grade = grades(absent);
-  const auto blame = [&](MachineId each) {
-    return std::tuple(kTrialsForGrade.size() - grade[each], mentions[each], each);
-  };
+  std::map<MachineId, int> grade = grades(absent);
+  const auto blame = [&](MachineId each) { return std::tuple(-grade[each], mentions[each], each); };
   MachineSet found(absent.size());
   for (const auto& [a, b] : pairs(absent, age, now)) {
     if (found[a] || found[b]) continue;

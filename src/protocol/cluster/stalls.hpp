@@ -63,7 +63,7 @@ class Stalls {
   std::uint32_t own_version(MachineId machine) const;
   NewsItem next_version(MachineId machine) const;
   std::vector<Pair> pairs(const MachineSet& absent, Time age, Time now) const;
-  std::map<MachineId, std::uint32_t> grades(const MachineSet& absent) const;
+  std::map<MachineId, int> grades(const MachineSet& absent) const;
   Time heard_since(MachineId machine, Time trouble_began) const;
 
   const MachineId self_;

@@ -1,21 +1,27 @@
 #!/bin/sh
 # Host 2 fills host 1's link. Host 3 holds a lock that host 1 wants, sends no bulk, and falls sick.
 # It must be expelled within LIMIT (60) seconds. The manual gives 28 s behind a full path.
-# usage: no_witness.sh BIN lossy|late [control]
+# usage: no_witness.sh BIN lossy|late|large [control]
 #   lossy    it loses 60% of its packets
 #   late     its round trips take 1.2 s
+#   large    it loses large packets
 #   control  the job has a fourth host, which is idle
 . "$(dirname "$0")/../lib/hosts.sh"
 "$BIN/mpicc" -w "$HERE/roles.c" -o program || exit 2
-patience=${LIMIT:-60} count=3
+patience=${LIMIT:-60} count=3 bytes=8 queue=1500ms
 export CONGESTION="${CONGESTION:-cubic}"
 [ "$3" = control ] && count=4
 make_hosts $count
-[ "$2" = lossy ] || use_late_wire 3
-start_job $((patience + 50)) -n $count --expel-after 5 ./program wait:0 put:0:3000000 put:0:8:0 idle
-tc qdisc add dev to1 root tbf rate 2mbit burst 32k latency 1500ms || exit 2
+[ "$2" != late ] || use_late_wire 3
+[ "$2" != large ] || bytes=8000 queue=300ms
+start_job $((patience + 50)) -n $count --expel-after 5 ./program wait:0 put:0:3000000 put:0:$bytes:0 idle
+tc qdisc add dev to1 root tbf rate 2mbit burst 32k latency $queue || exit 2
 touch go; sleep 10
-if [ "$2" = lossy ]; then drop_both_ways 3 "numgen random mod 100 < 60"; else echo 600 > delay; fi
+case $2 in
+  lossy) drop_both_ways 3 'numgen random mod 100 < 60' ;;
+  late) echo 600 > delay ;;
+  large) drop_both_ways 3 'meta length > 1400' ;;
+esac
 touch fault
 began=$(date +%s)
 while ! grep -q 'was expelled,' out.* && [ $(($(date +%s) - began)) -lt "$patience" ]; do sleep 0.5; done
