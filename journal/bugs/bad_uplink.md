@@ -16,9 +16,18 @@
 
 **Cost.** Up to eight more runs of trials twice a second, while a complaint stands and the machine lacks the best grade. Nothing without a fault.
 
-**A target whose own path is full** cannot earn that grade. It was given the one below, tied with the rack, and was still expelled. We found that by reading, and a case then showed it in 3 runs of 3.
-It now ranks between those two grades. A sick machine gains little by that: it stops being full once it carries nothing or holds back, and a healthy one in a mostly healthy job has the best grade.
-The cost is that a healthy machine which cannot reach most of its panel now loses to a full one, where they used to tie.
+**A target whose own path is full or slow** cannot earn that grade in time, and was still expelled. We found the first by reading, and a case then showed it in 3 runs of 3. A full one was given the rack's grade, and lost the tie.
+Ranking it above the rack passed 24 runs. But a trace showed that a target stops counting as full for seconds at a time, while its queue still slows its trials. One with round trips of 0.3 s and no bulk at all lost too.
+So runs of 9 with most of the panel now earn a grade between the rack's and the best, and a full machine ranks just above that. A sick machine gains little: it stops being full once it carries nothing or holds back, and cannot pass 9 trials with most of a panel.
+
+| Not built | Why |
+|---|---|
+| One trial with most of the panel | A lossy host passes that by luck |
+| Runs of 8 | A host that nobody can dial passes those, and among three would outrank the open one |
+| Runs of 9 for the best grade | A host with moderate loss would tie with a healthy one |
+| Count a machine that was full lately | That memory lasts while any path is full, so it would shield a host that has since fallen sick |
+
+A healthy machine that cannot reach most of its panel now loses to a full one, where they used to tie. By reading, a target that is not full still loses to such a rack if its round trips take over about 0.6 s.
 
 **Tests.** `links/bad_uplink`. Each line expelled host 1 without its fix.
 

@@ -379,7 +379,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   LeaseClock lease_clock_;
   PathLoad path_load_;
   Alibi alibi_;
-  Panel panel_;
+  Panel short_runs_;
+  Panel long_runs_;
   Time called_back_at_ = kLongAgo;
   health::Monitor monitor_{[this] { return host_.read_clock(); },
                            std::bind_front(&Host::send_datagram, &host_)};

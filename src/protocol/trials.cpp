@@ -66,13 +66,17 @@ std::vector<MachineId> Machine::witnesses() {
 }
 
 bool Machine::trial_passed(MachineId witness, std::uint64_t trials) {
-  const bool is_long = trials == Stalls::kLongRun;
-  if (is_long) panel_.note_long_run(witness, running());
-  const bool has_panel =
-      is_long && ask_membership([this](const Membership& all) {
-        return panel_.has_majority(panel_of(self_, directory_.machines(), all), running());
-      });
-  tell_membership(&Membership::trial_passed, has_panel ? trials + 1 : trials);
+  const auto has_convinced = [&](Panel& panel) {
+    panel.note_run(witness, running());
+    return ask_membership([&](const Membership& all) {
+      return panel.has_majority(panel_of(self_, directory_.machines(), all), running());
+    });
+  };
+  std::uint64_t worth = trials;
+  if (trials > Stalls::kMostTrialsOneWay && has_convinced(short_runs_))
+    worth = Stalls::kShortRunsWithPanel;
+  if (trials == Stalls::kLongRun && has_convinced(long_runs_)) worth = Stalls::kLongRunsWithPanel;
+  tell_membership(&Membership::trial_passed, worth);
   alibi_.prove(running());
   const bool can_be_dialled = running() - called_back_at_ < timing::kStallLimit;
   return !witnesses().empty() &&

@@ -155,6 +155,13 @@ def test_a_power_loss_behind_a_full_link_is_noticed_within_5_s_and_its_queue(mpi
     assert "live machines expelled" not in output
 
 
+@pytest.mark.unsanitized
+@KNOWN_ISSUE
+def test_a_power_loss_behind_a_full_link_is_noticed_within_5_s(mpi):
+    output = simulate(mpi, "full-link-loss", "--machines", 5, "--seeds", 20)
+    require(figure(output, "silence seen after, s", "most") < 5, output)
+
+
 def test_an_expulsion_does_not_wait_for_a_lowest_machine_that_slept(mpi):
     assert figure(simulate(mpi, "--patient", "--seed", 612007054), "failures") == 0
 

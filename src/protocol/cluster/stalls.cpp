@@ -113,8 +113,7 @@ std::map<MachineId, int> Stalls::grades(const MachineSet& absent) const {
     found[a] = std::max<int>(found[a], 2 * complaint.grade(0));
     found[b] = std::max<int>(found[b], 2 * complaint.grade(1));
   }
-  // No trial gets through a full path in time, so such a machine yields only to the best grade. It
-  // must not tie with the next, which machines behind a bad uplink give each other.
+  // No trial gets through a full path in time, so such a machine yields only to the best grade.
   for (auto& [machine, grade] : found) {
     if (detector_.is_full(machine)) grade = std::max<int>(grade, 2 * kTrialsForGrade.size() - 1);
   }

@@ -14,9 +14,12 @@ namespace tidelock::protocol::cluster {
 class Stalls {
  public:
   // The runs of trials that earn each grade. A path that loses many packets passes a few by luck.
-  static constexpr std::array<std::uint64_t, 5> kTrialsForGrade{1, 8, 9, 31, 32};
-  // Every run ends here. Such runs with most of its Panel get a machine the next grade.
+  static constexpr std::array<std::uint64_t, 6> kTrialsForGrade{1, 8, 9, 31, 32, 33};
+  // Every run ends here.
   static constexpr std::uint64_t kLongRun = kTrialsForGrade[3];
+  // What runs with most of its Panel count as. On a slow path there is time only for short ones.
+  static constexpr std::uint64_t kShortRunsWithPanel = kTrialsForGrade[4];
+  static constexpr std::uint64_t kLongRunsWithPanel = kTrialsForGrade[5];
   // A machine that no witness can dial in return ends its runs here. One that answers such a run
   // has shown that it can be dialled, and gets the next grade.
   static constexpr std::uint64_t kMostTrialsOneWay = kTrialsForGrade[1];

@@ -1,4 +1,4 @@
-// Machines behind one bad uplink pass their trials with each other. So the best grade takes long
+// Machines behind one bad uplink pass their trials with each other. So the best two grades take
 // runs of trials with most of a panel, which is spread evenly over the job and includes this
 // machine.
 //
@@ -26,7 +26,7 @@ class Panel {
     return members;
   }
 
-  void note_long_run(MachineId witness, Time now) { passed_at_[witness] = now; }
+  void note_run(MachineId witness, Time now) { passed_at_[witness] = now; }
 
   bool has_majority(const std::vector<MachineId>& members, Time now) const {
     const std::size_t passed = std::ranges::count_if(members, [&](MachineId each) {

@@ -8,14 +8,14 @@
 #   control  the job has a fourth host, which is idle
 . "$(dirname "$0")/../lib/hosts.sh"
 "$BIN/mpicc" -w "$HERE/roles.c" -o program || exit 2
-patience=${LIMIT:-60} count=3 bytes=8 queue=1500ms
+patience=${LIMIT:-60} count=3 bytes=8 rate=2mbit queue=1500ms
 export CONGESTION="${CONGESTION:-cubic}"
 [ "$3" = control ] && count=4
 make_hosts $count
 [ "$2" != late ] || use_late_wire 3
-[ "$2" != large ] || bytes=8000 queue=300ms
+[ "$2" != large ] || bytes=8000 rate=400kbit queue=300ms
 start_job $((patience + 50)) -n $count --expel-after 5 ./program wait:0 put:0:3000000 put:0:$bytes:0 idle
-tc qdisc add dev to1 root tbf rate 2mbit burst 32k latency $queue || exit 2
+tc qdisc add dev to1 root tbf rate $rate burst 32k latency $queue || exit 2
 touch go; sleep 10
 case $2 in
   lossy) drop_both_ways 3 'numgen random mod 100 < 60' ;;
