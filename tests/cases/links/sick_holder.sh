@@ -4,7 +4,7 @@
 # usage: sick_holder.sh BIN lossy|late [roomy|control]
 #   lossy    it loses 60% of its packets and sends no bulk, while two others fill host 1's link
 #   late     its round trips take 1 s on a link of 256 kbit/s, and it puts 50 KB a second
-#   roomy    it puts 10 MB a second, and its kernel takes 4 MB at once
+#   roomy    it puts 10 MB a second, and its kernel has taken megabytes before it falls sick
 #   control  no link is thin
 . "$(dirname "$0")/../lib/hosts.sh"
 "$BIN/mpicc" -w "$HERE/roles.c" -o program || exit 2
@@ -18,9 +18,10 @@ fi
 if [ "$2" = late ]; then
   use_late_wire 4
   start_job $((patience + 40)) -n 5 --expel-after 5 ./program idle idle idle stream:0:$piece:0 wait:0
-  echo 500 > delay
+  [ "$3" = roomy ] || echo 500 > delay
   [ "$3" = control ] || on 4 tc qdisc add dev eth0 root tbf rate 256kbit burst 4k latency 200ms || exit 2
   touch go
+  [ "$3" != roomy ] || { sleep 8; echo 500 > delay; }
 else
   start_job $((patience + 40)) -n 5 --expel-after 5 ./program idle put:0:$bulk put:0:$bulk put:0:8:0 wait:0
   [ "$3" = control ] || tc qdisc add dev to1 root tbf rate 2mbit burst 32k latency 1s || exit 2
