@@ -73,6 +73,20 @@ TEST(FullPath, IsNotOneWhoseConnectionsCarryTheSameBytesAgain) {
   EXPECT_EQ(stuck_for(61s, {{50'000, kBulk, false, 5s}}), 0s);
 }
 
+TEST(FullPath, IsNotOneThatCarriesMegabytesAgainForWantOfAnAnswer) {
+  EXPECT_GT(stuck_for(22s, {{500'000, kBulk, false, 4s}}), timing::kStallLimit);
+}
+
+TEST(FullPath, CountsAgainOnceWordOfAFrameComesBack) {
+  Lone link;
+  link.connected({0s, 0s});
+  link.probe_at_once({0s, 0s});
+  link.connected({4s, 4s});
+  EXPECT_TRUE(link.was_redialled_in_vain());
+  link.out.note_arrived(1);
+  EXPECT_FALSE(link.was_redialled_in_vain());
+}
+
 TEST(FullPath, IsNotALossyOneWithManyLinks) {
   EXPECT_GT(stuck_for(20s, std::vector(100, Flow{5000, kBulk, false, 1500ms})),
             timing::kStallLimit);
