@@ -33,6 +33,14 @@ A copy takes the names beside the members' folders at one time. So each run now 
 | Keep every outer mark for good | A scratch space that purges old files would have archived members run again |
 | A counter inside a file | A copy reads it later than the names |
 
-A copy that takes the hidden files last, or is cut short, can equal the folder after `mv runs/0 archive`, byte for byte. No rule can tell those two apart.
-
 That costs one file and one sync for each run. If that file is deleted, members that were moved away since the last run began start again. `test_a_backup_that_spans_two_runs_vouches_for_no_member_that_it_lacks` fails without it.
+
+## A copy that takes the hidden files last
+
+A tester (a model) copied `runs/*`, and then the hidden names. A member that began and ended between the two passed for moved away.
+
+Such a member mostly took the slots of one that was running during the first step. The copy has that one's outer mark beside only its start, which shows the order of copying. The outer marks of members that ended after its start then count for nothing.
+
+If no member was running during the first step, the copy equals the folder after `mv runs/1 archive`, byte for byte. No rule can tell those two apart, since one must run the member and the other must not.
+
+On such a copy, members that really were archived in that time run again. `test_a_backup_that_took_the_hidden_files_last_gives_itself_away` fails without it.

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from harness.process import eventually
 from members.conftest import Ensemble
 from members.test_attempts import causes, read, shell
 
@@ -29,6 +30,31 @@ def test_a_backup_that_spans_two_runs_vouches_for_no_member_that_it_lacks(
     ensemble.run(TWO, **MODEL)
     assert causes(ensemble) == {"0": [None], "1": ["stopped", None]}
     assert read(ensemble, "1/done/stdout") == "result\n"
+
+
+@pytest.mark.parametrize("runs", [1, 2])
+def test_a_backup_that_took_the_hidden_files_last_gives_itself_away(
+    ensemble: Ensemble, runs: int
+) -> None:
+    """Member 0 was archived before it began, 1 was running, and it never saw 2."""
+    options = "--members 3 -n 1 --slots 1"
+    wait = "[ $TIDELOCK_MEMBER != 1 ] || while [ -e $HOLD ]; do sleep 0.02; done"
+    model = shell(f"echo start; {wait}; echo result")
+    ensemble.run(ONE, command=model)
+    ensemble.hold.touch()
+    run = ensemble.start(options, command=model)
+    eventually(lambda: read(ensemble, "1/1/stdout"))
+    backup = shutil.copytree(ensemble.state / "1", ensemble.home / "backup")
+    ensemble.hold.unlink()
+    ensemble.end(run, 0)
+    for _ in range(runs - 1):
+        ensemble.run(options, command=model)
+    for member in "012":
+        shutil.rmtree(ensemble.state / member)
+    backup.rename(ensemble.state / "1")
+    ensemble.run(options, command=model)
+    assert causes(ensemble) == {"0": [None], "1": ["stopped", None], "2": ["stopped", None]}
+    assert read(ensemble, "2/done/stdout") == "start\nresult\n"
 
 
 @pytest.mark.parametrize("runs", [1, 2])

@@ -124,19 +124,46 @@ bool holds_an_attempt(FileTree& files, const std::string& member, const Strings&
   return std::ranges::any_of(names, is_attempt) && std::ranges::any_of(names, is_filled);
 }
 
-// For a member whose record says that it is done. A copy of the folder may have that record, and
-// yet lack the results. `needs_proof` if it may also lack the member's whole folder.
-bool has_finished(FileTree& files, ensemble::Member& member, const std::set<std::string>& present,
-                  bool needs_proof) {
-  const Strings names =
-      present.contains(member.name) ? left_of(files, member, needs_proof) : Strings{};
+// What the folder shows of a member whose record says that it is done.
+enum class Remains : std::uint8_t { kItsEnd, kItsStart, kNothing };
+
+Remains remains_of(FileTree& files, ensemble::Member& member, bool needs_proof) {
+  const Strings names = left_of(files, member, needs_proof);
   member.marked = has_finished_mark(names, member.last_number());
-  if (member.marked || std::ranges::count(names, "done") > 0) return true;
-  if (needs_proof)
-    return present.contains(outer_mark(member.name)) &&
-           !holds_an_attempt(files, member.name, names);
-  return *prepared_before(UINT32_MAX, names, 0).begin() == 0 ||
-         !holds_an_attempt(files, member.name, names);
+  if (member.marked || std::ranges::count(names, "done") > 0) return Remains::kItsEnd;
+  const bool has_begun = needs_proof || *prepared_before(UINT32_MAX, names, 0).begin() != 0;
+  return has_begun && holds_an_attempt(files, member.name, names) ? Remains::kItsStart
+                                                                  : Remains::kNothing;
+}
+
+// A copy of the folder may have records of results that it lacks. The names beside the members'
+// folders tell those from results that were moved away, unless they were copied later.
+std::vector<ensemble::Member*> done_only_by_record(FileTree& files, History& history,
+                                                   const std::set<std::string>& present,
+                                                   std::uint32_t last_run) {
+  const bool is_listing_older = history.is_stamped && !present.contains(stamp_of(last_run));
+  std::vector<ensemble::Member*> lacking;
+  std::vector<ensemble::Member*> moved;
+  std::optional<ensemble::Date> copied_after;
+  for (ensemble::Member& member : history.members) {
+    if (member.state() != ensemble::MemberState::kDone) continue;
+    const ensemble::Attempt& attempt = member.attempts.back();
+    const bool is_recent = attempt.run == last_run && history.marks_finished;
+    if (!is_recent && !member.marked) continue;
+    const bool needs_proof = is_recent || is_listing_older;
+    member.marked = false;
+    const Remains remains =
+        present.contains(member.name) ? remains_of(files, member, needs_proof) : Remains::kNothing;
+    if (remains == Remains::kItsEnd) continue;
+    const bool is_vouched_for = !needs_proof || present.contains(outer_mark(member.name));
+    (is_vouched_for && remains == Remains::kNothing ? moved : lacking).push_back(&member);
+    if (is_vouched_for && remains == Remains::kItsStart && attempt.start != 0)
+      copied_after = std::min(copied_after.value_or(attempt.start), attempt.start);
+  }
+  std::ranges::copy_if(moved, std::back_inserter(lacking), [&](const ensemble::Member* member) {
+    return copied_after && member->attempts.back().end >= *copied_after;
+  });
+  return lacking;
 }
 
 }  // namespace
@@ -260,23 +287,18 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
   history.begin_run(run, members, retry_failed);
   const Strings listing = files_.list("");
   const std::set<std::string> present(listing.begin(), listing.end());
-  const bool is_listing_older = history.is_stamped && !present.contains(stamp_of(last));
+  for (ensemble::Member* member : done_only_by_record(files_, history, present, last)) {
+    member->attempts.back().ending = Ending::kStopped;
+    member->attempts.back().reason = "this folder is a copy from before its end";
+  }
   std::vector<MemberAttempt> done;
   for (ensemble::Member& member : history.members) {
     if (member.state() != ensemble::MemberState::kDone) {
       if (present.contains(member.name)) find_unrecorded(member, last);
-      continue;
-    }
-    ensemble::Attempt& attempt = member.attempts.back();
-    const bool is_recent = attempt.run == last && history.marks_finished;
-    if ((is_recent || member.marked) &&
-        !has_finished(files_, member, present, is_recent || is_listing_older)) {
-      attempt.ending = Ending::kStopped;
-      attempt.reason = "this folder is a copy from before its end";
-      find_unrecorded(member, last);
-    }
-    if (member.marked && is_recent && lacks_link(member.name, attempt))
+    } else if (const ensemble::Attempt& attempt = member.attempts.back();
+               member.marked && attempt.run == last && lacks_link(member.name, attempt)) {
       done.push_back({member.name, attempt});
+    }
   }
   make_links(done);
   publish_mark(stamp_of(run_), "begun\n");
