@@ -13,8 +13,11 @@ namespace {
 constexpr const char* kWatchPools = R"(
 import sys, threading
 
+def runs_pool(module: str) -> bool:
+    return module.startswith("mpi4py.futures._") and module != "mpi4py.futures._base"
+
 def is_pools(trace) -> bool:
-    while trace and not trace.tb_frame.f_globals.get("__name__", "").startswith("mpi4py.futures."):
+    while trace and not runs_pool(trace.tb_frame.f_globals.get("__name__", "")):
         trace = trace.tb_next
     return trace is not None
 
@@ -28,19 +31,25 @@ threading.excepthook = on_uncaught
 
 bool left_exception = false;
 
-// Python keeps an uncaught exception there, but not that of sys.exit.
-void look_for_exception() { left_exception = PySys_GetObject("last_value") != nullptr; }
-
-// Until then, what is kept there is one that a console or a test runner has caught.
-bool has_script_ended() {
+// False too if it raises.
+bool holds(const char* expression) {
   void* builtins = PyDict_GetItemString(PyImport_GetModuleDict(), "builtins");
-  void* is_alive = PyObject_CallMethod(builtins, "eval", "s{}",
-                                       "__import__('threading').main_thread().is_alive()");
-  const bool has_ended = is_alive == nullptr || PyLong_AsSize_t(is_alive) == 0;
-  Py_DecRef(is_alive);
+  void* value = PyObject_CallMethod(builtins, "eval", "s{}", expression);
+  const bool is_true = value != nullptr && PyLong_AsSize_t(value) != 0;
+  Py_DecRef(value);
   PyErr_Clear();
-  return has_ended;
+  return is_true;
 }
+
+// Python keeps an uncaught exception there, but not that of sys.exit. A console or a test runner
+// keeps one that it has caught, which then never reached the outermost frame.
+void look_for_exception() {
+  left_exception = PySys_GetObject("last_value") != nullptr &&
+                   !holds("__import__('sys').last_traceback.tb_frame.f_back is not None");
+}
+
+// An interactive session goes on after an uncaught one.
+bool has_script_ended() { return !holds("__import__('threading').main_thread().is_alive()"); }
 
 Method note_exception{"note_exception", [](void*, void*) {
                         look_for_exception();

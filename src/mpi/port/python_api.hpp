@@ -34,7 +34,6 @@ TIDELOCK_FROM_PYTHON void* PyLong_AsVoidPtr(void* number);
 TIDELOCK_FROM_PYTHON void* PyObject_CallMethod(void* object, const char* name, const char* format,
                                                ...);
 TIDELOCK_FROM_PYTHON void* PyObject_GetAttrString(void* object, const char* name);
-TIDELOCK_FROM_PYTHON int PyObject_HasAttrString(void* object, const char* name);
 TIDELOCK_FROM_PYTHON int PyObject_IsInstance(void* object, void* type);
 TIDELOCK_FROM_PYTHON void* PyObject_Type(void* object);
 TIDELOCK_FROM_PYTHON int PyRun_SimpleStringFlags(const char* text, void* flags);

@@ -108,9 +108,10 @@ Owner newest_that(Test passes) {
   return nullptr;
 }
 
-// A subclass may free its window when the script drops it, so the library must keep only what the
-// object refers to. mpi4py fills that in after the call, which is over once its thread runs Python.
-Owner parts_of(Owner window) {
+// A subclass may free its window when the script drops it, or have files to close. So the library
+// must keep only the memory, which comes last in what the object refers to. mpi4py fills that in
+// after the call, which is over once its thread runs Python.
+Owner memory_of(Owner window, const void* plain_type) {
   struct Errand {
     Object box;
     std::thread::id thread = std::this_thread::get_id();
@@ -120,9 +121,12 @@ Owner parts_of(Owner window) {
     if (errand->thread != std::this_thread::get_id()) return 0;
     void* whole = PyList_GetItem(errand->box.get(), 0);
     Object parts = result_of(PyObject_CallMethod(collector, "get_referents", "(O)", whole));
-    return parts ? PyList_SetItem(errand->box.get(), 0, parts.release()) : 0;
+    if (!parts || PyList_Size(parts.get()) == 0) return 0;
+    void* memory = PyList_GetItem(parts.get(), PyList_Size(parts.get()) - 1);
+    Py_IncRef(memory);
+    return PyList_SetItem(errand->box.get(), 0, memory);
   };
-  if (!window || PyObject_HasAttrString(window->object, "__del__") == 0) return window;
+  if (Object(PyObject_Type(window->object)).get() == plain_type) return window;
   auto errand = std::make_unique<Errand>(Errand{result_of(Py_BuildValue("[O]", window->object))});
   if (!errand->box) return window;
   Py_IncRef(errand->box.get());
@@ -216,7 +220,8 @@ Owner owner_of(const void* handle, Class kind) {
       return distance(object, handle) <= kLongestHeader &&
              PyObject_IsInstance(object, type.get()) == 1;
     });
-    return kind == Class::kWindow ? parts_of(std::move(owner)) : std::move(owner);
+    if (!owner || kind != Class::kWindow) return owner;
+    return memory_of(std::move(owner), type.get());
   });
 }
 

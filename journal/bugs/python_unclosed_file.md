@@ -1,0 +1,18 @@
+# A window of a script's own class kept Python from flushing its files
+
+Found by a tester of the clients (a model), with mpi4py 4.
+
+**How it showed.** A script ended with such a window and a file that it had not closed. The file was empty, and the status was 0.
+
+**Cause.** The library [keeps the window's object](../python-owners.md), or all that it refers to. That includes its class, whose functions refer to the script's globals. So Python never ended those.
+
+**Fix.** For a subclass the library keeps only the memory, which is the last thing that the object refers to.
+
+**What failed.** A window's memory can be of a class of the script's too, and the file is then lost as well. I searched at exit for the modules that the kept objects lead to, so that Python would clear them. But mpi4py hides a buffer's owner from the collector, so the search finds nothing.
+For the same reason a script that still has such a window forms a cycle that Python cannot end, whatever the MPI. That last is by reading, and was not run on another MPI.
+
+A window that a thread other than the main one makes is still kept whole, since only the main thread runs pending calls.
+
+**Cost.** None.
+
+**Test.** `python/python_unclosed_file`. It failed with mpi4py 4. With version 3 it passes either way.
