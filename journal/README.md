@@ -223,6 +223,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [chance-launch-and-ensembles](checks/chance-launch-and-ensembles.md) | Failures by chance in the tests of the launcher, ensembles and folders |
 | [stalled-rehearsal](checks/stalled-rehearsal.md) | Two network cases failed in one stall of the host |
 | [testers-of-the-third-landing](checks/testers-of-the-third-landing.md) | Testers of the third landing |
+| [exit-before-init](checks/exit-before-init.md) | An exit before MPI_Init that did not end a job |
 
 ## Bugs
 
@@ -263,6 +264,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [starving_threads](bugs/starving_threads.md) | Threads' overlapping epochs starved `MPI_Win_lock_all` |
 | [stopped_waiter](bugs/stopped_waiter.md) | Threads were held back for a waiter that had stopped |
 | [waits_in_a_row](bugs/waits_in_a_row.md) | Waits for silent machines added up |
+| [lossy_sharer](bugs/lossy_sharer.md) | A lossy host kept healthy ranks from a shared lock |
 
 ### Late or repeated writes
 
@@ -282,6 +284,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [told-while-holding](bugs/told-while-holding.md) | A dead rank's put landed after an epoch whose rank heard of the death inside it |
 | [told-in-fence](bugs/told-in-fence.md) | A dead rank's put replaced a put of the same fence epoch |
 | [told-under-outer-proc](bugs/told-under-outer-proc.md) | Under an outer namespace's `/proc`, a dead rank's put followed news from the kernel |
+| [reattached](bugs/reattached.md) | A dead rank's put landed in shared memory that had been attached again |
 
 ### Reports
 
@@ -300,6 +303,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [overwritten_store](bugs/overwritten_store.md) | A report omitted a store that the owner had partly overwritten |
 | [paused_repairer](bugs/paused_repairer.md) | A refused `MPIX_Win_repaired` had saved its writes |
 | [put_beside_reports](bugs/put_beside_reports.md) | After a mass death, one strided put made its target unreachable |
+| [handed_tile](bugs/handed_tile.md) | Shared memory that passed from one rank to another got wrong flags |
+| [surveyor_rests](bugs/surveyor_rests.md) | An engine could put off its look at new mappings for minutes |
 
 ### Window memory and limits
 
@@ -370,6 +375,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [replaced_checkpoints](bugs/replaced_checkpoints.md) | Syncs succeeded into a folder that had been replaced |
 | [dead_owner_lives](bugs/dead_owner_lives.md) | A free folder was refused as in use |
 | [lost_though_on_disk](bugs/lost_though_on_disk.md) | A checkpoint that was on disk was announced as lost |
+| [replaced_after_writing](bugs/replaced_after_writing.md) | A job exited with 0 though its folder had lost the last save |
+| [srun_cancelled](bugs/srun_cancelled.md) | Under srun, scancel lost a save that was on its way to the disk |
 
 ### Network and membership
 
@@ -418,6 +425,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [unheard_death](bugs/unheard_death.md) | Only some machines heard of a death |
 | [walled_neighbours](bugs/walled_neighbours.md) | A host among firewalled neighbours was expelled in their place |
 | [bad_uplink](bugs/bad_uplink.md) | A rack's bad uplink got the healthy host with the hot queue expelled |
+| [late_naming](bugs/late_naming.md) | A lossy machine is sometimes named late |
+| [one_way_black_hole](bugs/one_way_black_hole.md) | An unlock hung for minutes across a one-way black hole |
 
 ### Messages
 
@@ -464,6 +473,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [earlier_collective](bugs/earlier_collective.md) | A failed collective failed an earlier, sound one |
 | [free_votes](bugs/free_votes.md) | `MPI_Comm_free` voted yes in the others' agreement |
 | [resting_hearer](bugs/resting_hearer.md) | An agreement waits for a rank that has left it |
+| [last_round](bugs/last_round.md) | After a death, MPIX_Comm_replace and MPIX_Comm_spare waited for a rank that had returned |
 
 ### Other calls
 
@@ -501,6 +511,11 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [rival_iwrites](bugs/rival_iwrites.md) | Nonblocking collective writes under a window's lock spun for ever |
 | [unlock_behind_turns](bugs/unlock_behind_turns.md) | An unlock during a nonblocking collective write slows all its ranks |
 | [moved_folder_gone](bugs/moved_folder_gone.md) | A moved file is refused once its old folder is gone |
+| [beside_iwrites](bugs/beside_iwrites.md) | A blocking file call hung beside two nonblocking collective writes |
+| [cut_lock_all](bugs/cut_lock_all.md) | A file change under MPI_Win_lock_all followed an exclusive holder's across a cut |
+| [full_folder](bugs/full_folder.md) | On a full network disk, a late deletion or creation followed the next holder's |
+| [unlock_behind_parked](bugs/unlock_behind_parked.md) | With no fault, an unlock waited for another rank's next MPI call |
+| [unordered_changes](bugs/unordered_changes.md) | Three file changes that a passed lock does not order |
 
 ### File locks
 
@@ -531,6 +546,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [unchecked-file-error](bugs/unchecked-file-error.md) | A failed write went unseen by a program that checks no codes |
 | [retried_iwrites](bugs/retried_iwrites.md) | Two failed nonblocking writes were repeated in the wrong places |
 | [death_in_open](bugs/death_in_open.md) | Rank 0's death in `MPI_File_open` was reported as another file |
+| [deleter_dies](bugs/deleter_dies.md) | A scratch file stayed if the rank that was to delete it died in the close |
 
 ### Fortran
 
@@ -551,6 +567,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [padded_file_name](bugs/padded_file_name.md) | Fortran's `MPI_File_open` kept the blanks before a name |
 | [check_conversion](bugs/check_conversion.md) | A conversion silenced the Fortran check |
 | [final_waits](bugs/final_waits.md) | A Fortran function that waits in a finalizer was refused |
+| [never_runs](bugs/never_runs.md) | mpifort refused calls that constants keep from running |
 
 ### Python
 
@@ -574,6 +591,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [python_window_subclass](bugs/python_window_subclass.md) | A subclass of `MPI.Win` that frees in `__del__` was never freed |
 | [python_young_objects](bugs/python_young_objects.md) | Python's requests swallowed signals, and took time for every young object |
 | [python_listener](bugs/python_listener.md) | A worker's `sys.exit(2)` broke a wildcard receive that its own rank would have ended |
+| [python_slow_end](bugs/python_slow_end.md) | A Python buffer was still exported after its unlock |
 
 ### Starting a job
 
@@ -615,6 +633,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [submitted_from_outside](bugs/submitted_from_outside.md) | A job that a rank submitted from the login node ran one rank |
 | [array_after_loss](bugs/array_after_loss.md) | After a loss, mpiexec did not start in an array's last task |
 | [share_outside_step](bugs/share_outside_step.md) | Under srun, Slurm did not count Tidelock's processes in the step |
+| [key_in_pipe](bugs/key_in_pipe.md) | A named pipe that anybody could open was taken as a key file |
 
 ### Ending a job
 
@@ -670,6 +689,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [resume_restops](bugs/resume_restops.md) | After Slurm had resumed a job, mpiexec stopped it again for good |
 | [stopped_in_vfork](bugs/stopped_in_vfork.md) | A stopped machine was never expelled, if a rank was just starting a command |
 | [resumes_alone](bugs/resumes_alone.md) | A suspended host that is cut off resumes alone |
+| [term_by_two_names](bugs/term_by_two_names.md) | killall mpiexec model gives each rank two signals |
 
 ### Input and output
 
@@ -709,6 +729,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [background_rank](bugs/background_rank.md) | Every program failed in MPI_Init, and the status was 0 |
 | [launcher_outer_proc](bugs/launcher_outer_proc.md) | The launcher read other processes' entries in an outer /proc |
 | [slow_look](bugs/slow_look.md) | A filter was killed while the job's reader paused |
+| [agent_dies_with_packer](bugs/agent_dies_with_packer.md) | A local machine was lost with a leftover at work, and the status was 0 |
+| [term_kills_packer](bugs/term_kills_packer.md) | A scheduler's signal cut a leftover's output, and the status was 0 |
 
 ### The `tidelock` command and events
 
@@ -721,6 +743,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [unheard_stop](bugs/unheard_stop.md) | `tidelock stop` reported success while the majority ran on |
 | [unseen_save](bugs/unseen_save.md) | `tidelock status` showed ranks that were stuck in a save as running |
 | [wrong_target](bugs/wrong_target.md) | `tidelock` killed the wrong machine, job or rank |
+| [escapes_in_names](bugs/escapes_in_names.md) | The tool sent control characters in a program's name to the terminal |
+| [late_status](bugs/late_status.md) | The commands gave up on a host behind a full link |
 
 ### Ensembles of unchanged models
 
@@ -778,6 +802,13 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [mitgcm_time_suffix](bugs/mitgcm_time_suffix.md) | The MITgcm recipe took a time for a step |
 | [previous_gone](bugs/previous_gone.md) | A member whose folder was deleted could never run again |
 | [usr1_done](bugs/usr1_done.md) | A member that stopped in good order on SIGUSR1 was done |
+| [bad_second_host](bugs/bad_second_host.md) | A member moved off its healthy host |
+| [check_protects](bugs/check_protects.md) | A check that printed, and protected its results, failed the member |
+| [first-word-of-a-command](bugs/first-word-of-a-command.md) | A command's first word led to the wrong script, or to none |
+| [linger_zero_filter](bugs/linger_zero_filter.md) | With `--linger 0`, members were done with a cut log |
+| [linked_member](bugs/linked_member.md) | One member's link to another file system closed every machine |
+| [sample_on_scratch](bugs/sample_on_scratch.md) | The manual's prepare command found no restart file on scratch space |
+| [warned_prepare](bugs/warned_prepare.md) | A scheduler's warning during a prepare command failed the member |
 
 ### The guide and the ensemble
 
