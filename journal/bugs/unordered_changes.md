@@ -25,6 +25,6 @@ Only killing every holder that loses a lock would stop the write, and the manual
 `files/cut_target`. The target's machine is cut off, takes the lock for a rank of its own, which writes, and then crashes. Every survivor receives exactly what it would if the machine had lost power at the cut.
 In that run the holder must be able to save its work (`saved_after_loss`), so no runtime can refuse the write in one run and allow it in the other.
 
-**Tried.** That proof covers only the old holder. The next one can be refused in its place, as [it is under `MPI_Win_lock_all`](cut_lock_all.md). The target's engine noted each shared lock that it took from a silent machine, and an exclusive holder there was refused while that engine heard no majority.
+**Tried.** That proof covers only the old holder. The next one can be refused in its place, as [it is under `MPI_Win_lock_all`](cut_lock_all.md). In [the patch](../paths/disputed-sharers.patch), the target's engine noted each shared lock that it took from a silent machine, and an exclusive holder there was refused while that engine heard no majority.
 In `cut_target` the next holder then wrote nothing, so nothing was overwritten. But with one of two machines lost to silence during a plain shared read, the survivor could no longer save its window under its own lock.
 That takes one fault, where this bug takes a cut, a crash and a write under a shared lock. So it was undone. It would also have left the case of a target with a majority that crashes before its gossip has left.
