@@ -15,4 +15,4 @@
 
 **Cost, and what is left.** A job reads its table of mounts as it takes a folder. On other file systems the refusal remains, until `job-*` is deleted. NFS and Lustre were tested only as lines of that table.
 
-**Tests.** Cases `checkpoints/dead_owner_lives` and `copy_in_use`, and `unit/mounts_test.cpp`.
+**Tests.** Cases `checkpoints/dead_owner_lives` and `copy_in_use`, and `unit/mounts_test.cpp`. The form `unknown` of the first is expected to fail.

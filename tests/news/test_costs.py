@@ -21,13 +21,25 @@ def test_recoveries_wake_others_only_for_deaths_and_memory_levels_off(mpi):
         assert int(growth) < 16 * deaths // 2
 
 
+def kib_that_an_engine_grows(mpi, deaths):
+    """Over the last three quarters of them."""
+    output = mpi.run("news/costs", "deaths_in_a_row", f"deaths={deaths}", ranks=2).stdout
+    early, late = map(int, re.findall(r"has (\d+) KiB", output))
+    return late - early
+
+
 @pytest.mark.unsanitized
 def test_an_engine_frees_the_servers_of_its_dead_ranks(mpi):
     """Each has 1.4 KB. All else takes as much, since half of it is dropped only seconds later."""
     deaths = 800
-    output = mpi.run("news/costs", "deaths_in_a_row", f"deaths={deaths}", ranks=2).stdout
-    early, late = map(int, re.findall(r"has (\d+) KiB", output))
-    assert late - early < 2.1 * deaths * 3 / 4, output
+    assert kib_that_an_engine_grows(mpi, deaths) < 2.1 * deaths * 3 / 4
+
+
+@pytest.mark.unsanitized
+@KNOWN_ISSUE
+def test_an_engine_does_not_grow_with_respawns(mpi):
+    growth = kib_that_an_engine_grows(mpi, 800)
+    require(growth < 32, f"{growth} KiB")
 
 
 @pytest.mark.unsanitized

@@ -1,9 +1,11 @@
 #!/bin/bash
 # A job is killed. Another, with no folder but the same key file, then gets its hosts and ports. The first must be able to go on elsewhere.
 # control: the other job has another key. suspended: it has another key, and is suspended. ensemble: the first job is an ensemble.
+# unknown: the folder is on a file system that is not known to share its locks between hosts.
 HERE=$(dirname "$(realpath "$0")"); . "$HERE/../lib/lab.sh"
 hosts 5; "$BIN/mpicc" "$HERE/saver.c" -o saver || exit 2
 (umask 077; head -c 32 /dev/urandom > key; head -c 32 /dev/urandom > other)
+[[ $2 != unknown ]] || { mkdir saves && mount -t ramfs none saves; } || exit 2
 by=(--launcher ssh --launcher-exec ./rsh)
 first=("$BIN/mpiexec" --checkpoint-dir saves); [[ $2 == ensemble ]] && first=("$BIN/tidelock" ensemble --state runs --members 1 -n 2)
 run() { on 1 "${first[@]}" "${by[@]}" --key-file key --host "$1" ./saver "mark:$W/up" "await:$W/go"; }
