@@ -41,6 +41,8 @@ A tester (a model) copied `runs/*`, and then the hidden names. A member that beg
 
 Such a member mostly took the slots of one that was running during the first step. The copy has that one's outer mark beside only its start, which shows the order of copying. The outer marks of members that ended after its start then count for nothing.
 
+At first any remnant of an attempt counted. Another tester (a model) left one core file behind in an archived member, and all later ones ran again. The `.prepared-` file must now be there too (`test_a_remnant_of_one_member_runs_no_other_again`).
+
 If no member was running during the first step, the copy equals the folder after `mv runs/1 archive`, byte for byte. No rule can tell those two apart, since one must run the member and the other must not. `ensemble/two_step_backup` shows that, and is expected to fail.
 
 On such a copy, members that really were archived in that time run again. `test_a_backup_that_took_the_hidden_files_last_gives_itself_away` fails without it.

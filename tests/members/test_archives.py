@@ -80,6 +80,16 @@ def test_an_archived_member_stays_done(ensemble: Ensemble, left: str, runs: int)
     assert causes(ensemble) == {"0": [None]} and not ensemble.done()
 
 
+def test_a_remnant_of_one_member_runs_no_other_again(ensemble: Ensemble) -> None:
+    ensemble.run(TWO, **MODEL)
+    for member in "01":
+        shutil.rmtree(ensemble.state / member)
+    (ensemble.state / "0/1").mkdir(parents=True)
+    (ensemble.state / "0/1/core").write_text("left out")
+    ensemble.run(TWO, **MODEL)
+    assert causes(ensemble)["1"] == [None]
+
+
 def test_a_copy_of_the_records_alone_knows_what_had_been_archived(ensemble: Ensemble) -> None:
     for _ in range(2):
         ensemble.run(ONE, **MODEL)

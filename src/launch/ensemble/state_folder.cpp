@@ -125,15 +125,23 @@ bool holds_an_attempt(FileTree& files, const std::string& member, const Strings&
 }
 
 // What the folder shows of a member whose record says that it is done.
-enum class Remains : std::uint8_t { kItsEnd, kItsStart, kNothing };
+enum class Remains : std::uint8_t {
+  kItsEnd,
+  kItsStart,  // with the mark of that, as a copy would have it
+  kScraps,    // of a prepare command, or of archiving
+  kNothing,
+};
 
 Remains remains_of(FileTree& files, ensemble::Member& member, bool needs_proof) {
   const Strings names = left_of(files, member, needs_proof);
   member.marked = has_finished_mark(names, member.last_number());
   if (member.marked || std::ranges::count(names, "done") > 0) return Remains::kItsEnd;
-  const bool has_begun = needs_proof || *prepared_before(UINT32_MAX, names, 0).begin() != 0;
-  return has_begun && holds_an_attempt(files, member.name, names) ? Remains::kItsStart
-                                                                  : Remains::kNothing;
+  const std::uint32_t prepared = *prepared_before(UINT32_MAX, names, 0).begin();
+  if ((!needs_proof && prepared == 0) || !holds_an_attempt(files, member.name, names))
+    return Remains::kNothing;
+  return prepared != 0 && files.holds_data(prepared_mark(member.name, prepared))
+             ? Remains::kItsStart
+             : Remains::kScraps;
 }
 
 // A copy of the folder may have records of results that it lacks. The names beside the members'
