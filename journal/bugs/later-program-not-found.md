@@ -18,6 +18,8 @@ Only a wrapper itself knows that its argument is a program. So `! quietly ./blew
 
 The evidence is the status 127, which `!` and `if` throw away. So where a check's condition names a program of the starting folder, a shell function now runs that condition, and ends the check at 127. Any wrapper's message that it found no such program counts too.
 
+At first the function ran settings through `env`, which split `A=$B` into words, as another tester (a model) showed. It now goes after them, and only where the attempt lacks the program.
+
 A wrapper that drops both the message and the status has itself answered for the script. Nothing outside it can tell that from a true answer.
 
 Other commands run as they were written. `ensemble/silent_wrapper` and `test_a_check_cannot_pass_because_its_wrapper_finds_no_script` fail without it.

@@ -11,3 +11,8 @@ Found by a tester (a model).
 **Cost.** A command that fails by itself after a warning is tried again.
 
 **Test.** `test_a_warning_that_ends_a_prepare_command_fails_no_member`.
+
+## Other warnings
+
+The same tester warned a model by `SIGXCPU`. It exited with 0, and was done early. The engine had not watched that signal, which its own limit can raise too.
+It now counts `SIGHUP`, `SIGALRM`, `SIGURG` and `SIGXCPU` if a process sent them. `test_any_warning_from_a_scheduler_needs_a_check` fails without it.

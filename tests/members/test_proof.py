@@ -111,6 +111,16 @@ def test_only_a_check_can_pass_an_attempt_that_was_warned_by_sigusr1(
     assert causes(ensemble) == {"0": wanted}
 
 
+@pytest.mark.parametrize("name", ["SIGALRM", "SIGURG", "SIGXCPU"])
+def test_any_warning_from_a_scheduler_needs_a_check(ensemble: Ensemble, name: str) -> None:
+    run = ensemble.start(ONE, command=shell(f"trap 'exit 0' {name[3:]}; {WAIT}"))
+    rank = await_pid(ensemble)
+    for pid in engine_of(rank), rank:
+        os.kill(pid, signal.Signals[name])
+    ensemble.end(run, 0)
+    assert causes(ensemble) == {"0": ["killed", None]}
+
+
 def test_a_warning_before_the_ranks_start_costs_no_attempt(ensemble: Ensemble) -> None:
     ensemble.hold.touch()
     prepare = (
@@ -378,6 +388,7 @@ def test_a_check_cannot_pass_because_its_wrapper_finds_no_script(ensemble: Ensem
     right = """set -e; q() { at_top "$@"; }; ! q ./step  # ! quietly ./step
     if ! A=b at_top ./step && ! grep ./step stdout && ! ls ./step; then
       echo '; ! q ./step' > said; fi
+    two='b c'; if ! B=$two q ./step && ! B=${none:-b c} q ./step; then :; else exit 1; fi
     bash -c 'true; ! at_top ./step'"""
     ensemble.run(ONE, "--retry-failed", "--check", right, **settings)
     assert read(ensemble, "0/done/said") == "; ! q ./step\n"

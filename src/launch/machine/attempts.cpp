@@ -125,13 +125,15 @@ Attempts::Attempts(std::shared_ptr<const LaterRanks> machine, MachineId self, Ra
 void Attempts::start(engine::Engine& engine, int lifeline) {
   engine_ = &engine;
   errands_->watch(engine.poller(), [this] { errands_->run(); });
-  signals_.emplace(engine.poller(), std::initializer_list<int>{SIGTERM, SIGINT, SIGUSR1, SIGUSR2},
-                   [this](int signal) {
-                     if (signal != SIGTERM) return note_signal(signal);
-                     had_sigterm_ = true;
-                     close();
-                     handlers_.terminated();
-                   });
+  const auto watched = {SIGTERM, SIGINT, SIGUSR1, SIGUSR2, SIGHUP, SIGALRM, SIGURG, SIGXCPU};
+  signals_.emplace(engine.poller(), watched, [this](int signal) {
+    // The kernel's own concern this process alone, as when it passes its limit.
+    if (signal != SIGTERM && signal != SIGINT && !signals_->was_sent()) return;
+    if (signal != SIGTERM) return note_signal(signal);
+    had_sigterm_ = true;
+    close();
+    handlers_.terminated();
+  });
   Pipe pipe = make_pipe();
   reports_ = std::move(pipe.read);
   set_nonblocking(reports_.get());

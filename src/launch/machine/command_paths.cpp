@@ -185,11 +185,14 @@ bool removes(std::string_view piece, const fs::path& program) {
   return false;
 }
 
-// Takes the words that begin a condition. Returns whether there were any.
+// Takes the words before a simple command's program. Returns whether they make it a condition.
 bool take_condition(std::string_view& text) {
   bool is_condition = false;
   for (std::string_view rest = text;; text = rest) {
     const std::string word = take_word(rest);
+    if (is_setting(word) && std::ranges::count(word, '{') != std::ranges::count(word, '}'))
+      return false;  // a blank within ${...}
+    if (is_setting(word)) continue;
     if (has(word, "/") || !is_any_of(word, "! if elif while until then else do {"))
       return is_condition;
     is_condition |= is_any_of(word, "! if elif while until");
@@ -197,27 +200,29 @@ bool take_condition(std::string_view& text) {
 }
 
 // What goes before a simple command that may hand one of `origin`'s programs to a wrapper.
-std::string watch_for(std::string_view command, const fs::path& origin) {
+std::string watch_for(std::string_view command, const fs::path& origin, const fs::path& own) {
   const std::string first = take_word(command);
   if (first.find_first_of("[-") == 0 || is_any_of(first, "case for time exec command type"))
     return "";
   for (std::string word; !(word = take_word(command)).empty();) {
-    if (runs_in_origin(word, origin))
-      return " tidelock_watch " + quote_for_shell(word) + (is_setting(first) ? " env" : "");
+    std::error_code absent;
+    if (runs_in_origin(word, origin) && !fs::exists(own / word, absent))
+      return " tidelock_watch " + quote_for_shell(word);
   }
   return "";
 }
 
 }  // namespace
 
-std::string with_wrappers_watched(const std::string& text, const fs::path& origin) {
+std::string with_wrappers_watched(const std::string& text, const fs::path& origin,
+                                  const fs::path& own) {
   std::string watched;
   std::size_t taken = 0;
   for (const auto& [piece, start] : simple_commands(text)) {
     std::string_view command = piece;
     if (!start || !take_condition(command)) continue;
     const std::size_t length = piece.size() - command.size();
-    const std::string call = watch_for(command, origin);
+    const std::string call = watch_for(command, origin, own);
     if (call.empty() || text.compare(*start, length, piece, 0, length) != 0) continue;
     watched += text.substr(taken, *start + length - taken) + call;
     taken = *start + length;

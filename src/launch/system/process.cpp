@@ -271,6 +271,7 @@ Signals::Signals(engine::Poller& poller, std::initializer_list<int> signals,
 bool Signals::take_one() {
   signalfd_siginfo info{};
   if (read(fd_.get(), &info, sizeof info) != sizeof info) return false;
+  was_sent_ = info.ssi_code <= SI_USER;
   handler_(static_cast<int>(info.ssi_signo));
   return true;
 }

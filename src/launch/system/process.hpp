@@ -71,10 +71,13 @@ class Signals {
   // Handles one pending signal without waiting for the poller. False if there is none.
   bool take_one();
   void take_all();
+  // For the handler: whether a process sent its signal, and not the kernel.
+  bool was_sent() const { return was_sent_; }
 
  private:
   std::function<void(int)> handler_;
   Fd fd_;
+  bool was_sent_ = false;
 };
 
 void block_signals(std::initializer_list<int> signals);
