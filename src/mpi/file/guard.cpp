@@ -334,6 +334,8 @@ Guard::Attempt Guard::try_lock(ContextId passed_team) {
   const bool has_waited = waited_ >= kClaimAfter;
   if (!set_lock_or_throw(storage_, type_, badge_of(port::my_rank())) ||
       (has_waited && is_badge_covered(fd))) {
+    if (!use_of_substitute_ && !storage_.is_local())
+      use_of_substitute_ = storage_.job_marks.begin_use();
     // No writer has a badge then, and one that takes it later finds the substitute taken.
     const bool is_alone = is_badge_covered(fd) &&
                           (!may_pass_programs(storage_) || take_substitute(storage_, type_)) &&

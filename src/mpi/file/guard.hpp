@@ -57,6 +57,7 @@ class Guard {
   ContextId team_;
   std::unique_lock<std::mutex> among_threads_;
   bool is_parked_ = false;
+  std::shared_ptr<const void> use_of_substitute_;
 
   Time waited_{};
   Time unused_{};  // of that, for a claim on bytes that were free

@@ -29,7 +29,6 @@ JobMarks::~JobMarks() {
   if (!own_) return;
   const port::Entry entry;
   own_.reset();
-  use_.reset();
 }
 
 // A mark is this and then the path, which the folder may lose.
@@ -45,9 +44,8 @@ bool JobMarks::try_set() {
     own_ = std::make_unique<port::Canvass>(Topic::kAddMark, subject_of(file_),
                                            folder_label() + file_.folder());
   }
-  if (!use_) use_ = std::make_unique<port::Canvass>(Topic::kAddMark, subject_of_use(file_));
   port::poll();
-  bool is_everywhere = use_->ask(port::my_rank()) != nullptr;
+  bool is_everywhere = use_.lock()->ask(port::my_rank()) != nullptr;
   for (const auto& [rank, has_survivor] : port::contacts()) {
     if (!has_survivor || own_->ask(rank) != nullptr) continue;
     is_everywhere = false;
@@ -59,9 +57,16 @@ bool JobMarks::try_set() {
   return is_everywhere;
 }
 
-void JobMarks::end_use() {
+std::shared_ptr<const void> JobMarks::begin_use() {
   const port::Entry entry;
-  use_.reset();
+  std::shared_ptr<port::Canvass> use = use_.lock();
+  if (use) return use;
+  use.reset(new port::Canvass(Topic::kAddMark, subject_of_use(file_)), [](port::Canvass* ended) {
+    const port::Entry ending;
+    delete ended;
+  });
+  use_ = use;
+  return use;
 }
 
 // A rank that begins a use after this has yet to confirm its windows' locks.

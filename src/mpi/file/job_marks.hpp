@@ -25,11 +25,12 @@ class JobMarks {
   JobMarks(const JobMarks&) = delete;
   JobMarks& operator=(const JobMarks&) = delete;
 
-  // Marks the file with its folder, and returns whether every engine has that yet. It never waits,
-  // and throws if an engine is silent for longer than the file's patience.
+  // While this lives, a rank may try for the hidden file and have it. It spans all of a call's
+  // tries, or each would begin by waiting for the engine.
+  std::shared_ptr<const void> begin_use();
+  // During a use. Marks the file with its folder, and returns whether every engine has that yet. It
+  // never waits, and throws if an engine is silent for longer than the file's patience.
   bool try_set();
-  // The rank has let go of the hidden file, which it had when try_set() last succeeded.
-  void end_use();
   // Waits for this machine's engine, and for the others if a marked folder is out of reach.
   void refresh();
   // As of then, apart from the file's own folder.
@@ -42,7 +43,7 @@ class JobMarks {
   const Storage& file_;
   std::string folder_label_;
   std::unique_ptr<port::Canvass> own_;
-  std::unique_ptr<port::Canvass> use_;  // a mark at this machine's engine alone
+  std::weak_ptr<port::Canvass> use_;  // a mark at this machine's engine alone
   std::vector<Folder> elsewhere_;
 };
 

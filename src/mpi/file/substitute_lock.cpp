@@ -48,7 +48,6 @@ SubstituteLock::SubstituteLock(const Storage& file, std::string folder)
 
 SubstituteLock::~SubstituteLock() {
   if (!is_held_ || file_.is_local()) return;
-  if (has_job_mark_) file_.job_marks.end_use();
   remove_lock_mark(file_.fd(), folder_);
   unlink(storage_->path().c_str());
 }
@@ -78,8 +77,7 @@ bool SubstituteLock::try_take(ByteSpan badge) {
   if (file_.is_local()) return !second_ || second_->try_take(badge);
   if (!set_lock_mark(file_.fd(), folder_)) {
     // Whoever opens the file by a later name then finds the mark.
-    has_job_mark_ = file_.job_marks.try_set();
-    if (!has_job_mark_) return false;
+    if (!file_.job_marks.try_set()) return false;
     if (!has_only_its_name(file_))
       throw Error(MPI_ERR_IO, "it has another name, and takes no extended attribute");
   }

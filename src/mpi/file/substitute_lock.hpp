@@ -23,6 +23,7 @@ class SubstituteLock {
   SubstituteLock& operator=(const SubstituteLock&) = delete;
 
   // For the life of this object. Throws if there is nothing to lock.
+  // It needs a JobMarks::begin_use() that lasts as long.
   bool try_take(ByteSpan badge);
   // Throws if it cannot look for want of a descriptor, or for a like cause that may pass.
   bool is_taken();
@@ -42,7 +43,6 @@ class SubstituteLock {
   std::optional<Storage> storage_;
   std::unique_ptr<SubstituteLock> second_;  // the root's, or that of a marked folder
   bool is_held_ = false;
-  bool has_job_mark_ = false;
   bool was_found_ = false;
 };
 
