@@ -7,6 +7,7 @@
 **Cause.** Once one machine has reported the job's end, a signal to `mpiexec` no longer changes the status. And an agent noted only the leftovers that it had killed itself.
 
 **Fix.** An agent notes the signals of which leftovers die. If it has had one of those too, or gets it within 250 ms, it fails the job.
+A `SIGTERM` from while its ranks still ran does not count. At first it did, and a tester (a model) showed that a script's own `kill` of its monitor then failed the job (`signals/own_monitor_after_term`).
 
 **Not chosen.** To fail the job for any death by a signal would fail a script that kills its monitor as it ends, whenever the monitor is slow to die. To fail it for any signal would blame a leftover that ignores a warning.
 

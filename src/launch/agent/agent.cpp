@@ -488,7 +488,7 @@ class Agent {
 
   // A scheduler that drains this host, or its shutdown, must cost the job only this machine.
   void on_signal(int signal) {
-    shared_signals_.received(signal);
+    if (engine_ && !engine_->has_ranks()) shared_signals_.received(signal);
     if (signal == SIGINT && stands_for_step()) return on_steps_signal(signal);
     const bool in_step = !plan_.srun_tasks.empty() || is_step_of_launcher();
     if (signal == SIGINT && in_step) return;  // scancel's

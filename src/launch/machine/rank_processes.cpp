@@ -170,14 +170,15 @@ void RankProcesses::on_child(pid_t pid, int wait_status, std::optional<ProcessMa
 }
 
 // A proxy exits once its task no longer runs the program. The task then waits for the job's end.
-void RankProcesses::spare_srun_task(Process& process, int wait_status) {
-  if (!has_srun_tasks_ || process.is_later || !WIFEXITED(wait_status)) return;
+// This is also called once the engine has gone.
+bool RankProcesses::spare_srun_task(Process& process, int wait_status) const {
+  if (!has_srun_tasks_ || process.is_later || !WIFEXITED(wait_status)) return false;
   untether(process.inner_tether);
-  forget_inner(process);
+  return true;
 }
 
 void RankProcesses::conclude(Process& process, int wait_status) {
-  spare_srun_task(process, wait_status);
+  if (spare_srun_task(process, wait_status)) forget_inner(process);
   process.unwrapped_at.reset();
   // Failure is final, so a rank must not outlive its wrapper.
   if (process.inner_running) kill(process.inner, SIGKILL);
@@ -358,6 +359,10 @@ void RankProcesses::kill_rank(Rank rank) {
   const auto found = processes_.find(rank);
   if (found == processes_.end()) return;
   found->second.doomed = true;
+  // The task's program has ended, and its proxy is about to hear of that.
+  if (has_srun_tasks_ && !found->second.is_later && found->second.inner_running &&
+      runs_own_program(found->second.inner))
+    return;
   if (is_ensemble_ && found->second.child != 0) kill(found->second.child, SIGKILL);
   is_ensemble_ ? signal(rank, SIGKILL) : strike(rank, SIGKILL);
 }

@@ -102,7 +102,7 @@ class RankProcesses {
   void read_reports();
   void reap();
   void on_child(pid_t pid, int wait_status, std::optional<ProcessMark> mark);
-  void spare_srun_task(Process& process, int wait_status);
+  bool spare_srun_task(Process& process, int wait_status) const;
   void conclude(Process& process, int wait_status);
   void on_unreaped_end(Process& process);
   void forget_inner(Process& process);

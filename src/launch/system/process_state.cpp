@@ -146,6 +146,11 @@ std::string program_name_of(pid_t pid) {
   return name.substr(0, name.find('\n'));
 }
 
+bool runs_own_program(pid_t pid) {
+  std::error_code hidden;
+  return std::filesystem::equivalent(proc_folder(pid) + "/exe", "/proc/self/exe", hidden);
+}
+
 std::optional<int> zombie_status(pid_t pid) {
   constexpr std::size_t kState = 3;  // fields as numbered in proc(5)
   constexpr std::size_t kExitCode = 52;

@@ -31,6 +31,8 @@ bool reads_a_pipe(pid_t pid);
 // Empty once it has ended.
 std::vector<std::string> arguments_of(pid_t pid);
 std::string program_name_of(pid_t pid);
+// Whether it runs the same file as this process.
+bool runs_own_program(pid_t pid);
 // The wait status of a process that has ended, until it is reaped.
 std::optional<int> zombie_status(pid_t pid);
 
