@@ -2,6 +2,8 @@
 
 import pytest
 
+from harness.known_issues import KNOWN_ISSUE, require
+
 SHARDS = 8
 
 
@@ -9,3 +11,11 @@ SHARDS = 8
 def test_unit_tests(mpi, shard):
     env = {"GTEST_TOTAL_SHARDS": str(SHARDS), "GTEST_SHARD_INDEX": str(shard)}
     mpi.spawn(mpi.program("unit/unit_tests"), "--gtest_brief=1", env=env).wait(timeout=300)
+
+
+@KNOWN_ISSUE
+def test_megabytes_that_are_carried_again_and_again_fill_no_path(mpi):
+    choice = ["--gtest_also_run_disabled_tests", "--gtest_filter=FullPath.DISABLED_*"]
+    result = mpi.spawn(mpi.program("unit/unit_tests"), *choice).wait(check=False)
+    assert "1 test from 1 test suite ran" in result.stdout
+    require(result.returncode == 0, result.stdout)

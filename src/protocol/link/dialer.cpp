@@ -5,11 +5,10 @@
 namespace tidelock::protocol {
 namespace {
 
+constexpr std::uint64_t kMoreThanProbes = 4096;
 // Connections that end within the length of one frame may carry the same bytes for ever. They are
 // also all that a very lossy path has, and a machine may have thousands.
 constexpr int kMostShortConnections = 3;
-// A connection that has carried this much has delivered a whole frame.
-constexpr std::uint64_t kOverAFrameEachWay = 2 * (sizeof(FrameHeader) + kMaxFramePayload);
 
 }  // namespace
 
@@ -63,7 +62,6 @@ void Dialer::watch_traffic(Link& link, PathLoad& path, bool is_within_frame, Now
   const Time running = now.running;
   if (is_within_frame) link.check(now);  // or a machine that only receives would never be late
   if (!link.stuck_since()) short_connections_ = 0;
-  repeats_bytes_ &= link.was_redialled_in_vain();
   const std::optional<Time> stalled_since = link.stalled_since();
   if (!stalled_since) looked_at_ = kLongAgo;
   if (!stalled_since || running - looked_at_ < timing::kProbeEvery / 4) return;
@@ -72,17 +70,16 @@ void Dialer::watch_traffic(Link& link, PathLoad& path, bool is_within_frame, Now
   if (std::exchange(looked_at_, running) == kLongAgo) {
     carried_at_first_ = carried_at_move_ = carried_ = carried;
   }
-  repeats_bytes_ |= carried > kOverAFrameEachWay && link.was_redialled_in_vain();
   if (carried <= carried_) return;  // a closed connection counts 0
   carried_ = carried;
   link.stirred(running);
   if (carried - carried_at_first_ > kMaxFramePayload) short_connections_ = 0;
 
-  if (carried - carried_at_move_ < Link::kMoreThanProbes) return;
+  if (carried - carried_at_move_ < kMoreThanProbes) return;
   const std::uint64_t bytes = carried - std::exchange(carried_at_move_, carried);
   link.moved(running);
-  if (link.is_late(running) && short_connections_ <= kMostShortConnections && !repeats_bytes_) {
-    path.carried(bytes, is_within_frame || unsent >= Link::kMoreThanProbes, running);
+  if (link.is_late(running) && short_connections_ <= kMostShortConnections) {
+    path.carried(bytes, is_within_frame || unsent >= kMoreThanProbes, running);
   }
 }
 

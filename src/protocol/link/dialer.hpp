@@ -58,8 +58,6 @@ class Dialer {
   std::uint64_t carried_at_move_ = 0;
   std::uint64_t carried_ = 0;
   int short_connections_ = 0;  // in a row that moved, while the link is stuck
-  // While no word gets back, each new connection carries what the peer already has.
-  bool repeats_bytes_ = false;
 };
 
 }  // namespace tidelock::protocol

@@ -8,19 +8,12 @@ namespace tidelock::protocol {
 
 void Link::connected(Now now) {
   out.restart();
-  redial_ =
-      is_late(now.running) ? std::optional(Redial{out.arrived(), in.taken_bytes()}) : std::nullopt;
   probe_due_ |= stalled_since_.has_value();  // the last probe may be too old to earn a lease
   stirred(now.running);
   if (std::exchange(was_connected_, true)) return;
   // No probe could leave until now, and the handshake has shown that the two can talk.
   moved(now.running);
   stuck_.connected_at_last(now.running);
-}
-
-bool Link::was_redialled_in_vain() const {
-  return redial_ && out.arrived() == redial_->arrived &&
-         in.taken_bytes() - redial_->taken_bytes < kMoreThanProbes;
 }
 
 void Link::set_behind_full_path(bool is_behind, Time running) {

@@ -20,7 +20,6 @@ namespace tidelock::protocol {
 class Link {
  public:
   static constexpr std::size_t kAcknowledgeEvery = 256 * 1024;
-  static constexpr std::uint64_t kMoreThanProbes = 4096;  // bytes
 
   // All the links of a machine share one clock.
   Link(std::uint32_t link_generation, LeaseClock& clock, std::size_t machines,
@@ -34,8 +33,6 @@ class Link {
   Time pace() const { return pace_; }
   // A new connection carries the link, from its first frame that is not known to have arrived.
   void connected(Now now);
-  // Whether it was late by then, and has since had neither new frames nor word that any arrived.
-  bool was_redialled_in_vain() const;
 
   // Space for one record, valid until the next call.
   std::byte* append(std::size_t bytes, Now now) {
@@ -136,11 +133,6 @@ class Link {
   Repeater repeater;
 
  private:
-  struct Redial {
-    std::uint64_t arrived;
-    std::uint64_t taken_bytes;
-  };
-
   bool must_ask() const { return echo_wanted_ > std::max(asked_at_, echo_); }
   void seal(Now now, std::uint8_t ends = 0);
   void take(Bytes frames, Now now);
@@ -150,7 +142,6 @@ class Link {
   LeaseClock& clock_;
   const Time pace_;
   bool was_connected_ = false;
-  std::optional<Redial> redial_;
   std::uint32_t link_generation_;
   std::uint32_t peer_link_generation_ = 0;
 

@@ -27,7 +27,6 @@ class Outbound {
   void acknowledge(std::uint64_t sequence);
   // It has them, though it may be holding them for want of a lease.
   void note_arrived(std::uint64_t sequence) { arrived_ = std::max(arrived_, sequence); }
-  std::uint64_t arrived() const { return arrived_; }
 
   // Fills `frames` with those to send next, and returns how many it used.
   std::size_t unsent(std::span<Bytes> frames) const;
