@@ -16,10 +16,9 @@ Found by a tester (a model).
 
 Only a wrapper itself knows that its argument is a program. So `! quietly ./blew_up.sh` passed, and so did a wrapper that printed its error. To refuse every such word would refuse a check that names a file which it expects to be absent, or a wrapper that changes its folder.
 
-The evidence is the status 127, which `!` and `if` throw away. So where a check's condition names a program of the starting folder, a shell function now runs that condition, and ends the check at 127. Any wrapper's message that it found no such program counts too.
+A wrapper's message that it found no such program now fails the command. `test_a_check_cannot_pass_because_its_wrapper_finds_no_script` fails without that.
 
-At first the function ran settings through `env`, which split `A=$B` into words, as another tester (a model) showed. It now goes after them, and only where the attempt lacks the program.
+**Tried, and undone.** A silent wrapper leaves only the status 127, which `!` and `if` throw away. So a shell function was put before each such condition, and ended the check at 127. That mended the case.
+But a tester (a model) soon showed a right check that it failed, `! A=$B ./script`, since it split the setting into words. That could be mended too. It was undone all the same, because it changed the middle of a user's text by a rough reading of it, which [had given wrong results before](prepare-text-rewritten.md).
 
-A wrapper that drops both the message and the status has itself answered for the script. Nothing outside it can tell that from a true answer.
-
-Other commands run as they were written. `ensemble/silent_wrapper` and `test_a_check_cannot_pass_because_its_wrapper_finds_no_script` fail without it.
+**Still open.** With the text left as it is, a silent wrapper's check prints nothing and exits with 0, just as a right one does whose wrapper goes to the starting folder and gets a true "no". `ensemble/silent_wrapper` is expected to fail.

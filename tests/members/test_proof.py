@@ -369,7 +369,6 @@ def test_a_check_cannot_pass_for_want_of_its_program(ensemble: Ensemble) -> None
 def test_a_check_cannot_pass_because_its_wrapper_finds_no_script(ensemble: Ensemble) -> None:
     for name, text in {
         "step": "exit 1",
-        "quietly": '"$@" 2> /dev/null',
         "loudly": '"$@" || exit 1',
         "at_top": 'cd $TOP && [ "${A-b}" = b ] && "$@"',
     }.items():
@@ -377,15 +376,15 @@ def test_a_check_cannot_pass_because_its_wrapper_finds_no_script(ensemble: Ensem
         (ensemble.home / name).chmod(0o755)
     settings = {"command": ["true"], "env": {"TOP": str(ensemble.home)}}
     for text in (
-        "! quietly ./step",
-        "test -e stdout && ! A=b timeout 60 $TOP/quietly ./step",
-        "if quietly ./step; then false; fi",
-        "! quietly ./step | grep NaN",
+        "! $TOP/loudly ./step",
+        "test -e stdout && ! A=b timeout 60 $TOP/loudly ./step",
+        "if $TOP/loudly ./step; then false; fi",
+        "! $TOP/loudly ./step | grep NaN",
         "$TOP/loudly ./step || true",
     ):
         said = ensemble.run(ONE, "--retry-failed", "--check", text, status=1, **settings).stderr
         assert "./step is not in the attempt's folder" in said, text
-    right = """set -e; q() { at_top "$@"; }; ! q ./step  # ! quietly ./step
+    right = """set -e; q() { at_top "$@"; }; ! q ./step  # ! loudly ./step
     if ! A=b at_top ./step && ! grep ./step stdout && ! ls ./step; then
       echo '; ! q ./step' > said; fi
     two='b c'; if ! B=$two q ./step && ! B=${none:-b c} q ./step; then :; else exit 1; fi

@@ -51,9 +51,8 @@ RankSpec AttemptSpec::specify_rank(Rank rank, WorldRank in_world, SlotId slot) c
 // All of its output goes to `stderr`, so that `stdout` is the program's alone.
 RankSpec AttemptSpec::specify_command(const std::string& text, AttemptThread::Writer writer) const {
   const std::string& origin = machine->plan.programs[0].directory;
-  std::string line = with_first_word_found(text, folder->environment(), origin, folder->own_path());
-  if (writer == AttemptThread::Writer::kCheck)
-    line = with_wrappers_watched(line, origin, folder->own_path());
+  const std::string line =
+      with_first_word_found(text, folder->environment(), origin, folder->own_path());
   const auto shell = find_for_attempt(*this, {"/bin/sh", "-c", line});
   const std::string& own = folder->setup().folder;
   const bool fits_path = own.find(':') == std::string::npos;

@@ -138,19 +138,13 @@ bool awaits_shell_text(std::string_view piece) {
   return words.size() > 1 && is_any_of(words.end()[-2], kShells) && words.back().ends_with('c');
 }
 
-struct SimpleCommand {
-  std::string text;
-  std::optional<std::size_t> start;  // in the whole text, unless it is within quotes
-};
-
 // Up to the first here-document, and without comments.
-std::vector<SimpleCommand> simple_commands(std::string_view text) {
-  const std::size_t length = text.size();
-  std::vector<SimpleCommand> pieces{{"", 0}};
+Strings simple_commands(std::string_view text) {
+  Strings pieces(1);
   char quote = 0;
   bool is_run = true;  // and no mere text
   for (; !text.empty() && !(is_run && text.starts_with("<<")); text.remove_prefix(1)) {
-    std::string& piece = pieces.back().text;
+    std::string& piece = pieces.back();
     if (quote == 0 && text[0] == '#' && (piece.empty() || std::isblank(piece.back()) != 0)) {
       text.remove_prefix(std::min(text.find('\n'), text.size()) - 1);
     } else if (text[0] == '\\' && quote != '\'' && text.size() > 1) {
@@ -164,7 +158,6 @@ std::vector<SimpleCommand> simple_commands(std::string_view text) {
       is_run |= quote == '"' && (text.starts_with("$(") || text[0] == '`');
       if (is_run && std::strchr("\n;&|(`", text[0]) != nullptr) {
         pieces.emplace_back();
-        if (quote == 0) pieces.back().start = length - text.size() + 1;
       } else {
         piece += text[0];
       }
@@ -185,53 +178,7 @@ bool removes(std::string_view piece, const fs::path& program) {
   return false;
 }
 
-// Takes the words before a simple command's program. Returns whether they make it a condition.
-bool take_condition(std::string_view& text) {
-  bool is_condition = false;
-  for (std::string_view rest = text;; text = rest) {
-    const std::string word = take_word(rest);
-    if (is_setting(word) && std::ranges::count(word, '{') != std::ranges::count(word, '}'))
-      return false;  // a blank within ${...}
-    if (is_setting(word)) continue;
-    if (has(word, "/") || !is_any_of(word, "! if elif while until then else do {"))
-      return is_condition;
-    is_condition |= is_any_of(word, "! if elif while until");
-  }
-}
-
-// What goes before a simple command that may hand one of `origin`'s programs to a wrapper.
-std::string watch_for(std::string_view command, const fs::path& origin, const fs::path& own) {
-  const std::string first = take_word(command);
-  if (first.find_first_of("[-") == 0 || is_any_of(first, "case for time exec command type"))
-    return "";
-  for (std::string word; !(word = take_word(command)).empty();) {
-    std::error_code absent;
-    if (runs_in_origin(word, origin) && !fs::exists(own / word, absent))
-      return " tidelock_watch " + quote_for_shell(word);
-  }
-  return "";
-}
-
 }  // namespace
-
-std::string with_wrappers_watched(const std::string& text, const fs::path& origin,
-                                  const fs::path& own) {
-  std::string watched;
-  std::size_t taken = 0;
-  for (const auto& [piece, start] : simple_commands(text)) {
-    std::string_view command = piece;
-    if (!start || !take_condition(command)) continue;
-    const std::size_t length = piece.size() - command.size();
-    const std::string call = watch_for(command, origin, own);
-    if (call.empty() || text.compare(*start, length, piece, 0, length) != 0) continue;
-    watched += text.substr(taken, *start + length - taken) + call;
-    taken = *start + length;
-  }
-  if (taken == 0) return text;
-  return R"(tidelock_watch() { tidelock_script=$1; shift; "$@"; set -- $?; )"
-         R"([ $1 = 127 ] || return $1; echo "$tidelock_script: not found" >&2; exit 127; }; )" +
-         watched + text.substr(taken);
-}
 
 std::string with_first_word_found(const std::string& text, const Strings& settings,
                                   const fs::path& origin, const fs::path& own) {
@@ -256,21 +203,20 @@ std::optional<std::string> missed_program(const std::string& text, const std::st
   const bool may_hide_errors = output.size() >= kMostCommandOutput || has(text, "2>") ||
                                has(text, "&>") || has(text, "|&") ||
                                has(boost::erase_all_copy(text, ">&2"), ">&");
-  const auto pieces = simple_commands(text);
+  const Strings pieces = simple_commands(text);
   for (auto piece = pieces.begin(); piece != pieces.end(); ++piece) {
-    std::string_view rest = piece->text;
+    std::string_view rest = *piece;
     std::string word = take_word(rest);
     if (word.empty()) continue;
     for (; kPrefixes.contains(word) || is_setting(word); is_first = false) word = take_word(rest);
-    if (leaves_folder(piece->text, origin, own)) break;
+    if (leaves_folder(*piece, origin, own)) break;
     std::string program = program_in_origin(word, rest, origin);
     if (program.empty()) program = script_said_missing(word, rest, origin, output);
     const bool was_found = std::exchange(is_first, false) && program == word;
     if (!program.empty() && !was_found &&
         (may_hide_errors || has(output, fs::path(program).filename().string())) &&
         !is_anywhere_in(own, program) && !brought.contains(fs::path(program).filename()) &&
-        std::none_of(piece + 1, pieces.end(),
-                     [&](auto& later) { return removes(later.text, program); }))
+        std::none_of(piece + 1, pieces.end(), [&](auto& later) { return removes(later, program); }))
       return program;
     if (word != "cp" && word != "ln") continue;
     for (const fs::path source : bare_words(rest)) {

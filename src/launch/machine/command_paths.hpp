@@ -18,10 +18,6 @@ inline constexpr std::size_t kMostCommandOutput = 1 << 20;
 std::string with_first_word_found(const std::string& text, const Strings& settings,
                                   const std::filesystem::path& origin,
                                   const std::filesystem::path& own);
-// A condition takes any failure for an answer. So where one names a program that only `origin` has,
-// the status 127 ends the command, which says that this program was not found.
-std::string with_wrappers_watched(const std::string& text, const std::filesystem::path& origin,
-                                  const std::filesystem::path& own);
 // For a command that has run: a later one of its programs that only `origin` has. The shell may
 // have gone on without it, and even succeeded.
 std::optional<std::string> missed_program(const std::string& text, const std::string& output,
