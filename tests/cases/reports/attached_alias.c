@@ -5,6 +5,7 @@
 //   asserted  it is not, but the window has mpix_assert_no_outside_news
 //   dynamic   rank 0 attaches its page too
 //   unmapped  rank 1 detaches and unmaps the page after its store
+//   reserved  rank 1 attaches a private page, and only then moves the shared one there
 //   orphaned  rank 1's main thread ends after it has made that window, and another goes on
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -44,8 +45,21 @@ static long* map_common_page(void) {
   return mmap(NULL, kPage, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
 }
 
+static void attach_and_replace(void) {
+  const int both = PROT_READ | PROT_WRITE;
+  void* reserved = mmap(NULL, kPage, both, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  MPI_Win_attach(alias, reserved, sizeof *page);
+  // Attaching shared memory makes the engine look at all earlier regions too.
+  MPI_Win_attach(alias, mmap(NULL, kPage, both, MAP_SHARED | MAP_ANONYMOUS, -1, 0), kPage);
+  page = mremap(page, kPage, kPage, MREMAP_MAYMOVE | MREMAP_FIXED, reserved);
+}
+
 static void store_through_alias(void) {
-  MPI_Win_attach(alias, page, sizeof *page);
+  if (has("reserved") && !has("control")) {
+    attach_and_replace();
+  } else {
+    MPI_Win_attach(alias, page, sizeof *page);
+  }
   while (*(volatile long*)page != kUnflushed) usleep(1000);
   MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, alias);
   *page = kSaved;
