@@ -10,4 +10,8 @@
 
 The first two erred on the safe side, but the manual's repair then rolls nothing back. Each form failed in 3 runs of 3 before the fix.
 
+**A regression of the first fix,** which a tester (a model) found. If the tile was lent while its writer still lived, no report was open yet, and the range later had flags 0. The false alias had hidden that.
+Shared memory that comes back now marks each unflushed batch whose interval meets it. A flush drops the mark with the batch (`flushed`), and otherwise the report is refused (`early`).
+Remembering the tile while any write is unconfirmed was not built: a `Confirm` comes late, so plain handovers would pass for aliases again.
+
 **Cost.** Detaching shared memory takes an exchange with the engine, but no survey. Before Linux 6.11 so does detaching any memory that is not from the library. In three runs of 2,000 rounds, a detachment took 2 to 6 µs in place of under 1. With three threads it took about 100 µs, since it waits behind the surveys for the others' attachments.

@@ -49,6 +49,11 @@ Time DynamicMemory::reattached_by(const Stretch& offsets, Time now) {
   return latest;
 }
 
+Stretch DynamicMemory::take_news_of_reattached() {
+  if (log().urgent > surveyed_) survey(true);
+  return std::exchange(newly_reattached_, {});
+}
+
 Stretch DynamicMemory::region_from(std::int64_t offset) {
   has_attached({});
   return regions_.region_from(offset);
@@ -86,8 +91,9 @@ void DynamicMemory::survey(bool is_needed) {
     if (change > surveyed_) continue;  // the survey may have found an earlier mapping there
     const Stretch region = regions_.region_from(address);
     expose(*pages, region);
-    if (ever_detached_.meets(region) && exposed().has_some_of(region))
-      reattached_.try_emplace(address);
+    if (!ever_detached_.meets(region) || !exposed().has_some_of(region)) continue;
+    reattached_.try_emplace(address);
+    newly_reattached_.cover(region);
   }
   std::erase_if(unsurveyed_, [&](const auto& each) { return each.second <= surveyed_; });
   publish_survey();

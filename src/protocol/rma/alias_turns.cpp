@@ -30,6 +30,16 @@ bool Server::knows_aliases(Target& target, Answer& answer) {
   return false;
 }
 
+// Another rank may have written to shared memory while it was detached here.
+void Server::follow_reattached(Target& target) {
+  const Stretch offsets = target.memory->take_news_of_reattached();
+  if (offsets.empty()) return;
+  shut_gate(target);
+  for (LockQueue::List* epochs : {&target.lock.holders(), &target.lockless}) {
+    for (const Epoch& epoch : *epochs) target.ledger.lose_track(epoch.writer, offsets);
+  }
+}
+
 void Server::mark_aliases() {
   for (auto& [key, target] : targets_) {
     if (target.is_aliased || !target.memory->is_exposed_elsewhere()) continue;

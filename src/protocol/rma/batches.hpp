@@ -20,6 +20,7 @@ struct Batch {
   std::uint64_t ranges = 0;   // these two count a byte as often as it was written
   std::uint64_t bytes = 0;
   Stretch stretch;
+  bool is_spoiled = false;  // some of those bytes may have been rewritten unseen
 
   wire::ReportId report = 0;
   std::uint64_t flags = 0;  // that its ranges have in the report

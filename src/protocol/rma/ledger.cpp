@@ -156,6 +156,11 @@ void Ledger::close(Writer& writer) {
   }
 }
 
+void Ledger::lose_track(const Writer& writer, const Stretch& offsets) {
+  for (BatchId id = writer.first; id != 0; id = batches_[id].next)
+    batches_[id].is_spoiled |= batches_[id].stretch.meets(offsets);
+}
+
 // Lets go of a holder's batches that the flush `before` covers. Returns the first that is left.
 BatchId Ledger::release(BatchId first, wire::Ticket before) {
   while (first != 0 && batches_[first].position < before) {
@@ -201,6 +206,7 @@ Report& Ledger::add_report(Rank origin, Cause cause, BatchId first) {
       *reports_.emplace_back(new Report{++report_ids_, {origin, cause}, first}, forget);
   for (BatchId id = first; id != 0; id = batches_[id].next) {
     batches_[id].report = report.id;
+    report.is_spoiled |= batches_[id].is_spoiled;
     ++reported_batches_;
     reported_.cover(batches_[id].stretch);
     report.summary.ranges += batches_[id].ranges;
@@ -215,7 +221,7 @@ const Report& Ledger::file(Writer& writer, Rank origin, Cause cause, bool in_dou
     if (batches_[id].position < writer.acknowledged) batches_[id].flags = wire::kInDoubt;
   }
   Report& report = add_report(origin, cause, writer.first);
-  report.is_spoiled = std::exchange(writer, {}).is_spoiled;
+  report.is_spoiled |= std::exchange(writer, {}).is_spoiled;
   if (report.summary.ranges > 1) {
     Effort left = kToMeasure;
     std::vector<wire::Ranges> ranges;

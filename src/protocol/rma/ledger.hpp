@@ -70,6 +70,8 @@ class Ledger {
   // Confirms all its writes so far.
   void save(Writer& writer);
   void close(Writer& writer);
+  // Its report will be spoiled unless its writes so far among these offsets are saved first.
+  void lose_track(const Writer& writer, const Stretch& offsets);
 
   // Reports the writer's unsaved bytes. `in_doubt` says that a Confirm may have been lost.
   const Report& file(Writer& writer, Rank origin, Cause cause, bool in_doubt, Effort& allowance);

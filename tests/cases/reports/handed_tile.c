@@ -4,6 +4,9 @@
 //   remap     The same, but each of the two had the other's tile at the same address
 //   redone    After that, the neighbour has the tile for a while and puts the same value there.
 //             The range must not have flags 0
+//   early     The same, but before the origin dies. The ranges must be refused
+//   flushed   As "early", but the origin flushes before the loan, and puts again after it. The
+//             range must have flags 0
 #include <fcntl.h>
 #include <mpi-ext.h>
 #include <mpi.h>
@@ -54,12 +57,9 @@ static long* swap_tiles(int both) {
 
 static void lend_and_redo(long* tile) {
   if (rank == kTarget) {
-    hear(kOrigin);
-    lock(kTarget), MPI_Win_unlock(kTarget, win);
     MPI_Win_detach(win, tile), show_engine();
     tell(kNeighbour), hear(kNeighbour);
     MPI_Win_attach(win, tile, kPage);
-    tell(kRepairer);
   } else if (rank == kNeighbour) {
     hear(kTarget);
     tile = take(1, NULL);
@@ -68,13 +68,18 @@ static void lend_and_redo(long* tile) {
     MPI_Win_unlock(kNeighbour, win);
     MPI_Win_detach(win, tile), show_engine();
     tell(kTarget);
-  } else {
-    hear(kTarget);
   }
 }
 
+static void put_and_await(const long* tile, MPI_Aint place, int word) {
+  const MPI_Aint there = place + word * (MPI_Aint)sizeof(long);
+  if (rank == kOrigin) MPI_Put(&kValue, 1, MPI_LONG, kTarget, there, 1, MPI_LONG, win);
+  while (rank == kTarget && ((const volatile long*)tile)[word] != kValue) usleep(1000);
+}
+
 int main(int argc, char** argv) {
-  const int is_redone = strcmp(argv[1], "redone") == 0;
+  const int is_redone = strcmp(argv[1], "redone") == 0, is_early = strcmp(argv[1], "early") == 0;
+  const int is_flushed = strcmp(argv[1], "flushed") == 0;
   int ok = 1;
   MPI_Init(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
@@ -84,27 +89,34 @@ int main(int argc, char** argv) {
   MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_WORLD, &win);
   MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
   long* tile = NULL;
-  if (!is_redone) {
+  if (!is_redone && !is_early && !is_flushed) {
     tile = swap_tiles(strcmp(argv[1], "remap") == 0);
   } else if (rank == kTarget) {
     tile = take(1, NULL);
   }
   MPI_Aint place = (MPI_Aint)tile, offset, length;
   MPI_Bcast(&place, 1, MPI_AINT, kTarget, MPI_COMM_WORLD);
-  if (rank == kOrigin) {
-    lock(kTarget);
-    MPI_Put(&kValue, 1, MPI_LONG, kTarget, place, 1, MPI_LONG, win);
-  }
-  while (rank == kTarget && *(volatile long*)tile != kValue) usleep(1000);
+  if (rank == kOrigin) lock(kTarget);
+  put_and_await(tile, place, 0);
+  if (is_flushed && rank == kOrigin) MPI_Win_flush(kTarget, win);
+  if (is_early || is_flushed) MPI_Barrier(MPI_COMM_WORLD), lend_and_redo(tile);
+  if (is_flushed) MPI_Barrier(MPI_COMM_WORLD), put_and_await(tile, place, 1);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == kOrigin) raise(SIGKILL);
-  if (is_redone) lend_and_redo(tile);
+  if (is_redone) {
+    if (rank == kTarget) hear(kOrigin), lock(kTarget), MPI_Win_unlock(kTarget, win);
+    lend_and_redo(tile);
+    if (rank == kTarget) tell(kRepairer);
+    if (rank == kRepairer) hear(kTarget);
+  }
   if (rank == kRepairer) {
     int flags = -1;
     lock(kTarget);
-    const int error = MPIX_Win_reclaim_ranges(win, kTarget, 0, 1, &offset, &length, &flags);
+    int error = MPIX_Win_reclaim_ranges(win, kTarget, 0, 1, &offset, &length, &flags);
     MPI_Win_unlock(kTarget, win);
-    ok = error == MPI_SUCCESS && flags == (is_redone ? MPIX_RANGE_DIRECT : 0);
+    MPI_Error_class(error, &error);
+    ok = is_early ? error == MPI_ERR_RMA_CONFLICT
+                  : error == MPI_SUCCESS && flags == (is_redone ? MPIX_RANGE_DIRECT : 0);
     printf("RESULT name=handed_tile ok=%d error=%d flags=%d\n", ok, error, flags);
   }
   MPI_Win_free(&win);
