@@ -17,6 +17,7 @@ The count could have started [the turns](../turns-of-aliases.md) instead. That w
 
 **A third form,** which a tester (a model) found. The engine read the mappings through the rank's main thread. Once that has ended they are empty, which passed for a rank that shares nothing (`reports/attached_alias-orphaned`).
 A survey now goes through a thread that lives, and one that fails does not count. That costs a system call for each survey.
+Under the `/proc` of an outer PID namespace, the first fix could not find that thread, as another tester (a model) showed. It is now looked up under its process (`reports/alias_under_outer_proc`).
 
 The wait is dear. In single runs, 100,000 pieces of shared memory took 8.1 s to attach in place of 0.2 s, and a private attachment 12 µs in place of 1.6 µs. Before Linux 6.11, memory from `malloc` costs as much as shared memory.
 The way to win that back is to keep the descriptor for `PROCMAP_QUERY` open, and to write the mapping's file and offset in the log of regions. Nobody would then wait.

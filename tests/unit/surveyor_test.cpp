@@ -2,7 +2,6 @@
 #include "engine/local/surveyor.hpp"
 
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include <thread>
 
@@ -15,7 +14,7 @@ namespace {
 TEST(Surveyor, RestsOnlyBrieflyAfterManySurveysThatCouldNotWait) {
   Surveyor surveyor;
   for (const Time end = read_clock() + 200ms; read_clock() < end;)
-    ASSERT_TRUE(surveyor.survey(getpid()));
+    ASSERT_TRUE(surveyor.survey("/proc/self"));
   std::this_thread::sleep_for(150ms);
   EXPECT_TRUE(surveyor.has_time());
 }

@@ -82,7 +82,7 @@ void DynamicMemory::survey(bool is_needed) {
   if (written == surveyed_) return;
   is_needed |= log().urgent > surveyed_;
   if (surveyor_->latest(log().written).changes != written && (is_needed || surveyor_->has_time()))
-    read_mappings([&](pid_t thread) { return surveyor_->survey(thread); });
+    read_mappings([&](const std::string& folder) { return surveyor_->survey(folder); });
   const auto [pages, changes] = surveyor_->latest(log().written);
   if (std::exchange(surveyed_, changes) == changes) return;
   take_files_from(*pages);

@@ -50,10 +50,10 @@ bool is_write_protected(pid_t thread, const Stretch& addresses) {
   return false;
 }
 
-bool FilePages::survey(pid_t thread) {
+bool FilePages::survey(const std::string& folder) {
   parts_.clear();
   shared_.clear();
-  std::ifstream maps(proc_folder(thread) + "/maps");
+  std::ifstream maps(folder + "/maps");
   if (maps.peek() == EOF) return false;
   for (std::string line; std::getline(maps, line);) {
     const std::size_t path = line.find('/');

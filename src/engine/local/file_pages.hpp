@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "engine/local/exposures.hpp"
@@ -25,8 +26,9 @@ class FilePages {
     FilePlace place;  // of the first
   };
 
-  // Reads /proc. Returns whether it could, which it cannot through a thread that has ended.
-  bool survey(pid_t thread);
+  // Reads a thread's folder in /proc. Returns whether it could, which it cannot once that has
+  // ended.
+  bool survey(const std::string& folder);
   // Takes over what that one found on disks.
   void copy_files_of(const FilePages& other) { parts_ = other.parts_; }
   // The shared mappings that meet these addresses, each cut down to them.

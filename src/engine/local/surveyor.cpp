@@ -31,13 +31,13 @@ bool Surveyor::has_time() {
   return read_clock() >= rests_until_;
 }
 
-bool Surveyor::survey(pid_t thread) {
+bool Surveyor::survey(const std::string& folder) {
   const std::lock_guard lock(mutex_);
   const Time began = read_clock();
   auto counted = changes_;
   for (auto& [count, changes] : counted) changes = *count;
   auto pages = std::make_shared<FilePages>();
-  if (!pages->survey(thread)) return false;
+  if (!pages->survey(folder)) return false;
   changes_ = std::move(counted);
   pages_ = std::move(pages);
   const Time ended = read_clock();

@@ -24,7 +24,7 @@ class Surveyor {
   // Whether surveys have lately taken under a tenth of the time, or none was made for 100 ms.
   bool has_time();
   // One that fails changes nothing.
-  bool survey(pid_t thread);
+  bool survey(const std::string& folder);
 
  private:
   Mutex mutex_;

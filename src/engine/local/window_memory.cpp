@@ -130,7 +130,7 @@ ProcessMemory::ProcessMemory(Gates& gates, Exposures& exposures, RankPort& owner
   check({});  // the system may refuse to let any byte be read
   if (size == 0) return;
   FilePages survey;
-  read_mappings([&](pid_t thread) { return survey.survey(thread); });
+  read_mappings([&](const std::string& folder) { return survey.survey(folder); });
   take_files_from(survey);
   for (const Run& end : {Run{0, 1}, Run{size - 1, 1}}) {
     if (!files_.meet(address + end.offset, address + end.offset + 1)) check({&end, 1});
@@ -138,13 +138,20 @@ ProcessMemory::ProcessMemory(Gates& gates, Exposures& exposures, RankPort& owner
   expose(survey, addresses_of(address, size));
 }
 
-void ProcessMemory::read_mappings(const std::function<bool(pid_t thread)>& read) {
+void ProcessMemory::read_mappings(const std::function<bool(const std::string& folder)>& read) {
   const auto find_thread = [&] {
     return copy_by_calls({}, nullptr, false).result == Result::kDone;
   };
   for (pid_t failed = 0; find_thread() && thread_ != failed;) {
     failed = thread_;
-    if (read(failed)) return;
+    if (failed == pid_) {
+      if (read(proc_folder(pid_))) return;
+      continue;
+    }
+    // An outer /proc shows any other thread only under its process.
+    for (const ThreadEntry& thread : threads_of(pid_)) {
+      if (thread.id == failed && read(thread.folder)) return;
+    }
   }
 }
 

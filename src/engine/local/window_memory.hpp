@@ -65,8 +65,8 @@ class ProcessMemory : public protocol::Memory {
  protected:
   Result load_unmapped(std::span<const Run> runs, std::byte* packed) override;
   Moved store_unmapped(std::span<const Run> runs, const std::byte* packed) override;
-  // Calls `read` for a thread that lives, and again if it fails and that thread has ended.
-  void read_mappings(const std::function<bool(pid_t thread)>& read);
+  // Calls `read` with a living thread's folder in /proc, and again if that thread has ended since.
+  void read_mappings(const std::function<bool(const std::string& folder)>& read);
   void take_files_from(const FilePages& survey) { files_.copy_files_of(survey); }
   // Makes known what the survey found to be shared among these addresses.
   void expose(const FilePages& survey, const Stretch& addresses);
