@@ -18,7 +18,7 @@ start_job 150 -n 7 --expel-after $after ./program idle $bulk idle idle idle put:
 echo 150 > delay
 if [ "$3" = full ]; then
   tc qdisc add dev to1 root tbf rate 512kbit burst 32k latency 500ms || exit 2
-  touch go; sleep 8
+  touch go; await_carried 480000 tc -s qdisc show dev to1
 fi
 for h in 1 2 3 4 5; do drop $h "ip saddr 10.99.0.6-10.99.0.7 $match"; done
 for h in 6 7; do

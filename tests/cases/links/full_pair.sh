@@ -11,6 +11,7 @@ make_hosts 4
 start_job 60 -n 4 ./program idle put:0:$bulk put:0:8 idle
 tc qdisc add dev to1 root tbf rate 512kbit burst 32k latency 300ms || exit 2
 touch go; sleep 8
+[ "$2" = control ] || await_carried 480000 tc -s qdisc show dev to1
 touch fault
 drop 1 'ip saddr 10.99.0.3'; drop 3 'ip saddr 10.99.0.1'
 for _ in $(seq 15); do grep -q '^rank2' out.3 || sleep 1; done

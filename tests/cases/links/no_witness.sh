@@ -17,6 +17,7 @@ make_hosts $count
 start_job $((patience + 50)) -n $count --expel-after 5 ./program wait:0 put:0:3000000 put:0:$bytes:0 idle
 tc qdisc add dev to1 root tbf rate $rate burst 32k latency $queue || exit 2
 touch go; sleep 10
+[ "$2" != large ] || await_carried 450000 tc -s qdisc show dev to1
 case $2 in
   lossy) drop_both_ways 3 'numgen random mod 100 < 60' ;;
   late) echo 600 > delay ;;

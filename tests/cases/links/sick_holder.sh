@@ -21,7 +21,7 @@ if [ "$2" = late ]; then
   [ "$3" = roomy ] || echo 500 > delay
   [ "$3" = control ] || on 4 tc qdisc add dev eth0 root tbf rate 256kbit burst 4k latency 200ms || exit 2
   touch go
-  [ "$3" != roomy ] || { sleep 8; echo 500 > delay; }
+  [ "$3" != roomy ] || { await_carried 250000 on 4 tc -s qdisc show dev eth0; echo 500 > delay; }
 else
   start_job $((patience + 40)) -n 5 --expel-after 5 ./program idle put:0:$bulk put:0:$bulk put:0:8:0 wait:0
   [ "$3" = control ] || tc qdisc add dev to1 root tbf rate 2mbit burst 32k latency 1s || exit 2
