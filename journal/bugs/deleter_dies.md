@@ -12,4 +12,4 @@ Found by a tester of the clients (a model).
 
 **Test.** `files/deleter_dies`, in which two deleters die in a row, with and without a window's lock.
 
-The tester also saw a `.pointer-*` file stay in one of 348 runs with timed kills. That was not traced.
+The tester also saw a `.pointer-*` file stay in one of 348 runs with timed kills. That [is open](left_pointer.md).
