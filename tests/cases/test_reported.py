@@ -46,7 +46,7 @@ def all_cases():
 
 
 CASES = all_cases()
-OPEN = {line.split()[0]: line.split()[1:] for _, line in lines_of("open/*.txt")}
+OPEN = {line.strip() for _, line in lines_of("open/*.txt")}
 
 
 # These time something short.
@@ -63,8 +63,7 @@ WHOLE_HOST = {"windows/freed_pages", "signals/term_twice_behind_env"}
 def parameter(name):
     marks = []
     if name in OPEN:
-        strict = "sometimes" not in OPEN[name]
-        marks.append(pytest.mark.xfail(reason="a known issue", raises=Broken, strict=strict))
+        marks.append(pytest.mark.xfail(reason="a known issue", raises=Broken, strict=True))
     if name.partition("-")[0] in WHOLE_CORES | WHOLE_HOST:
         marks.append(pytest.mark.whole_cores)
     if name in WHOLE_HOST:
@@ -95,7 +94,7 @@ def scratch():
 
 
 def test_every_open_bug_names_a_case():
-    assert not OPEN.keys() - CASES.keys()
+    assert not OPEN - CASES.keys()
 
 
 @pytest.mark.unsanitized
