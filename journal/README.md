@@ -305,6 +305,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [put_beside_reports](bugs/put_beside_reports.md) | After a mass death, one strided put made its target unreachable |
 | [handed_tile](bugs/handed_tile.md) | Shared memory that passed from one rank to another got wrong flags |
 | [surveyor_rests](bugs/surveyor_rests.md) | An engine could put off its look at new mappings for minutes |
+| [mapped_after_attach](bugs/mapped_after_attach.md) | Shared memory that is mapped into attached addresses is not seen as an alias |
 
 ### Window memory and limits
 
@@ -427,6 +428,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [bad_uplink](bugs/bad_uplink.md) | A rack's bad uplink got the healthy host with the hot queue expelled |
 | [late_naming](bugs/late_naming.md) | A lossy machine is sometimes named late |
 | [one_way_black_hole](bugs/one_way_black_hole.md) | An unlock hung for minutes across a one-way black hole |
+| [large_rack](bugs/large_rack.md) | A rack that holds most of a panel still gets a healthy host expelled |
 
 ### Messages
 
@@ -547,6 +549,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [retried_iwrites](bugs/retried_iwrites.md) | Two failed nonblocking writes were repeated in the wrong places |
 | [death_in_open](bugs/death_in_open.md) | Rank 0's death in `MPI_File_open` was reported as another file |
 | [deleter_dies](bugs/deleter_dies.md) | A scratch file stayed if the rank that was to delete it died in the close |
+| [left_pointer](bugs/left_pointer.md) | A death in MPI_File_open can leave a hidden file |
 
 ### Fortran
 
@@ -592,6 +595,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [python_young_objects](bugs/python_young_objects.md) | Python's requests swallowed signals, and took time for every young object |
 | [python_listener](bugs/python_listener.md) | A worker's `sys.exit(2)` broke a wildcard receive that its own rank would have ended |
 | [python_slow_end](bugs/python_slow_end.md) | A Python buffer was still exported after its unlock |
+| [python_caught_errors](bugs/python_caught_errors.md) | Two Python exceptions failed a rank that should have gone on |
+| [python_unclosed_file](bugs/python_unclosed_file.md) | A window of a script's own class kept Python from flushing its files |
 
 ### Starting a job
 
@@ -849,3 +854,5 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | | [disk-writers-and-own-pieces](paths/disk-writers-and-own-pieces.patch) | Writing several packs at once, and a shorter way to restore | [checkpoints-on-disk](checkpoints-on-disk.md) |
 | Fortran | [sizeof-in-header](paths/sizeof-in-header.patch) | `MPI_SIZEOF` in `mpif.h` | [bugs/fortran-missing-names](bugs/fortran-missing-names.md) |
 | Window memory | [shared-freed-room](paths/shared-freed-room.patch) | One list of freed room for a machine | [bugs/file_limit_leaders](bugs/file_limit_leaders.md) |
+| Files | [disputed-sharers](paths/disputed-sharers.patch) | Refusing the next holder's change after a shared lock's target is lost | [bugs/unordered_changes](bugs/unordered_changes.md) |
+| Network | [one_way_black_hole](paths/one_way_black_hole.sh) | A case that shows its bug only at some rates | [bugs/one_way_black_hole](bugs/one_way_black_hole.md) |
