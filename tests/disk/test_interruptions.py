@@ -3,7 +3,9 @@
 import os
 import shutil
 import signal
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 
@@ -152,6 +154,13 @@ def test_a_job_whose_folder_is_replaced_fails_its_syncs_and_its_end(folder, tmp_
     assert result.returncode == 1 and str(folder.path) in result.stderr
 
 
+@pytest.fixture
+def in_memory():
+    """A job's last look at its folder has 2 s, which a busy disk could use up."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as path:
+        yield Path(path)
+
+
 @pytest.mark.parametrize(
     "change, status",
     [
@@ -165,13 +174,14 @@ def test_a_job_whose_folder_is_replaced_fails_its_syncs_and_its_end(folder, tmp_
         ("dropped", 0),
     ],
 )
-def test_a_job_fails_if_its_folder_loses_a_save_that_was_written(folder, tmp_path, change, status):
+def test_a_job_fails_if_its_folder_loses_a_save_that_was_written(in_memory, folder, change, status):
+    folder.path = in_memory / "saves"
     job = folder.session()
     assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
-    backup = shutil.copytree(folder.path, tmp_path / "backup")
+    backup = shutil.copytree(folder.path, in_memory / "backup")
     assert job.ask("save:2:a", "drop:a" if change == "dropped" else "sync:a") == ["ok", "ok"]
     if change in ("older", "empty", "copied", "dropped"):
-        old = folder.path.rename(tmp_path / "old")
+        old = folder.path.rename(in_memory / "old")
         folder.path.mkdir()
     if change in ("older", "overwritten", "copied", "dropped"):
         shutil.copytree(old if change == "copied" else backup, folder.path, dirs_exist_ok=True)

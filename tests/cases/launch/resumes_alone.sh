@@ -16,7 +16,8 @@ if [[ $2 == leader ]]; then
   until [[ $(ps -o stat= -p "$(cat rank1)") == T* ]]; do sleep 0.1; done
   ip link set port1 nomaster
   while is_stopped; do sleep 0.1; done
-  result resumes_alone 1
+  kill -0 "$(cat rank2)"
+  result resumes_alone $((!$?))
 fi
 [[ $2 == control ]] || ip link set port3 nomaster
 for ((end = SECONDS + 60; SECONDS < end; )); do
