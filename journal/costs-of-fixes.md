@@ -93,3 +93,33 @@ The host took cores away during the runs in italics.
 
 In the two quiet runs of each, the ensemble is at 0.98, and at 0.81 with frequent saves. Single puts within a machine are at 0.89. The other rows overlap.
 `allreduce` nearly stopped in two disturbed runs of the new code and in none of the old. I did not find out whether the code has a part in that.
+
+## At `20bd198b`, five runs each
+
+The host took 0.7 to 3.6 s of processor time from each run of the old code, and 1.2 to 6.3 s from each of the new. I did not capture the ensemble's rate.
+
+| Workload, ranks/machines | Before | After | Ratio |
+|---|--:|--:|--:|
+| `halo`, 16/4 | 519 (501 to 582) | 448 (407 to 543) | 0.86 |
+| `queue-atomic`, 16/4 | 134 (125 to 138) | 122 (117 to 134) | 0.91 |
+| `queue-get-put`, 16/4 | 63 (56 to 76) | 50 (49 to 64) | 0.80 |
+| `allreduce`, 16/4 | 67 (66 to 72) | 64 (61 to 68) | 0.96 |
+| `halo`, 16/1 | 2,747 (2,494 to 2,981) | 2,222 (2,145 to 2,372) | 0.81 |
+| `lock-put`, 16/1 | 8,658 (7,515 to 9,363) | 8,058 (6,716 to 8,412) | 0.93 |
+
+## At `486b825e`, seven runs each
+
+This is the last of the fixes. The rows between machines ran for 1 s.
+
+| Workload, ranks/machines | Before | After | Ratio |
+|---|--:|--:|--:|
+| The ensemble, 16/4 | 288 (261 to 300) | 252 (215 to 328) | 0.87 |
+| `halo`, 16/4 | 535 (483 to 596) | 519 (444 to 633) | 0.97 |
+| `queue-atomic`, 16/4 | 131 (121 to 159) | 132 (121 to 150) | 1.01 |
+| `queue-get-put`, 16/4 | 63 (4.8 to 76) | 72 (30 to 85) | 1.14 |
+| `allreduce`, 16/4 | 66 (55 to 69) | 65 (59 to 70) | 0.98 |
+| `halo`, 16/1 | 2,478 (2,260 to 2,801) | 2,354 (1,861 to 2,573) | 0.95 |
+| `lock-put`, 16/1 | 8,801 (5,422 to 9,527) | 7,765 (6,037 to 8,507) | 0.88 |
+
+The ensemble's rate follows the time that the host took away, which was 0.2 to 10.6 s a run. In the three runs of the new code that lost under 1.5 s it was 291, 276 and 328, and in the three such runs of the old code 290, 296 and 288.
+In the disturbed runs it was 215 to 252 for the new code, and 261 to 300 for the old. So a quiet host shows no cost, but the new code may suffer more from a busy one. These runs do not settle that.

@@ -12,4 +12,4 @@ That is worse than the wait.
 
 **What a fix would take.** The handshake could say what has arrived, so that nothing is repeated. That changes how every connection resumes, and was not tried.
 
-**Tests.** `test_megabytes_that_are_carried_again_and_again_fill_no_path` is expected to fail. [The tester's script](../paths/one_way_black_hole.sh) shows it on real hosts, if it is copied to `tests/cases/links`. But it does so only while the sender keeps to 200 to 300 KB a second, so it is no part of the suite.
+**Tests.** `test_megabytes_that_are_carried_again_and_again_fill_no_path` is expected to fail. [The tester's script](../paths/one_way_black_hole.txt) shows it on real hosts, if it is copied to `tests/cases/links/one_way_black_hole.sh`. But it does so only while the sender keeps to 200 to 300 KB a second, so it is no part of the suite.
