@@ -111,9 +111,10 @@ def test_only_a_check_can_pass_an_attempt_that_was_warned_by_sigusr1(
     assert causes(ensemble) == {"0": wanted}
 
 
-@pytest.mark.parametrize("name", ["SIGALRM", "SIGURG", "SIGXCPU"])
+@pytest.mark.parametrize("name", ["SIGHUP", "SIGQUIT", "SIGALRM", "SIGURG", "SIGXCPU"])
 def test_any_warning_from_a_scheduler_needs_a_check(ensemble: Ensemble, name: str) -> None:
-    run = ensemble.start(ONE, command=shell(f"trap 'exit 0' {name[3:]}; {WAIT}"))
+    model = shell(f"trap 'exit 0' {name[3:]}; {WAIT}")  # which cannot trap what came ignored
+    run = ensemble.start(ONE, command=["env", "--default-signal", *model])
     rank = await_pid(ensemble)
     for pid in engine_of(rank), rank:
         os.kill(pid, signal.Signals[name])

@@ -125,7 +125,8 @@ Attempts::Attempts(std::shared_ptr<const LaterRanks> machine, MachineId self, Ra
 void Attempts::start(engine::Engine& engine, int lifeline) {
   engine_ = &engine;
   errands_->watch(engine.poller(), [this] { errands_->run(); });
-  const auto watched = {SIGTERM, SIGINT, SIGUSR1, SIGUSR2, SIGHUP, SIGALRM, SIGURG, SIGXCPU};
+  const auto watched = {SIGTERM, SIGINT,  SIGUSR1, SIGUSR2, SIGHUP,
+                        SIGQUIT, SIGALRM, SIGURG,  SIGXCPU};
   signals_.emplace(engine.poller(), watched, [this](int signal) {
     // The kernel's own concern this process alone, as when it passes its limit.
     if (signal != SIGTERM && signal != SIGINT && !signals_->was_sent()) return;

@@ -115,7 +115,6 @@ Window& create(int flavor, MPI_Aint size, MPI_Aint unit, MPI_Info info, MPI_Comm
   listen();
   auto window = std::make_shared<Window>();
   window->flavor = flavor;
-  window->owner = port::python::owner_of(handle, port::python::Class::kWindow);
   std::size_t alignment = 1;
   std::optional<Error> error;
   attempt(error, [&] {
@@ -135,6 +134,8 @@ Window& create(int flavor, MPI_Aint size, MPI_Aint unit, MPI_Info info, MPI_Comm
   settle(*window, newborn, std::move(error));
   *handle = window->handle = windows.insert(window);
   if (on_window_created != nullptr) on_window_created();
+  // Last, since the waits above can run the script's reductions before its object has the memory.
+  window->owner = port::python::owner_of(handle, port::python::Class::kWindow);
   return *window;
 }
 
