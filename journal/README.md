@@ -529,6 +529,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [file-program-locks](bugs/file-program-locks.md) | Programs' own locks, and locks that keep to one machine |
 | [file-starved-writer](bugs/file-starved-writer.md) | Readers starved a writer in atomic mode |
 | [file-stopped-resize](bugs/file-stopped-resize.md) | A rank that stopped inside a resize held up the file without bound |
+| [kept_lock_crowded](bugs/kept_lock_crowded.md) | Several waiters behind a program's lock are refused late, or never |
 
 ### Other file calls
 

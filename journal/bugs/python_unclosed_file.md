@@ -13,7 +13,8 @@ For the same reason a script that still has such a window forms a cycle that Pyt
 
 A window that a thread other than the main one makes is still kept whole, since only the main thread runs pending calls.
 
-Three other forms still lose such a file: memory of a script's class, a window that another thread made, and over 32 windows with no Python code between them.
+Three other forms still lose such a file: memory of a script's class, a window that another thread made, and over 32 windows with no Python code between them. `python/python_own_memory` shows the first, and is expected to fail.
+Memory that only an attribute of the subclass keeps, behind `MPI.buffer.fromaddress`, now ends with the script's last reference to the window.
 
 **A regression.** A later tester (a model) found that a reduction of the script's could run inside `Create`. The pending call then ran before mpi4py had stored the memory, and kept nothing. A peer's put landed in another array.
 The library now looks for the object as the last step of the call. `python/python_reduce_in_create` failed 3 of 3 before that with mpi4py 4, and passes either way with version 3.

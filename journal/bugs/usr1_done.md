@@ -13,7 +13,7 @@
 | Doubt only an end that comes soon after the signal | Models stop at the next day or month of their own time |
 | Call it `stopped`, which uses no budget | With a regular signal, a member that always fails would run for ever |
 
-**Cost.** Without `--check`, a model that takes the signal as an order to save and go on runs again, from its restart files. A scheduler's other signals, such as `SIGXCPU`, still pass unseen: the engine can get that one for its own reasons.
+**Cost.** Without `--check`, a model that takes the signal as an order to save and go on runs again, from its restart files. A scheduler's other signals [came later](warned_prepare.md).
 
 **Test.** `test_only_a_check_can_pass_an_attempt_that_was_warned_by_sigusr1`. Four of its six forms fail without the fix.
 

@@ -15,4 +15,4 @@ Found by a tester (a model).
 ## Other warnings
 
 The same tester warned a model by `SIGXCPU`. It exited with 0, and was done early. The engine had not watched that signal, which its own limit can raise too.
-It now counts `SIGHUP`, `SIGALRM`, `SIGURG` and `SIGXCPU` if a process sent them. `test_any_warning_from_a_scheduler_needs_a_check` fails without it.
+It now counts `SIGHUP`, `SIGALRM`, `SIGURG` and `SIGXCPU` if a process sent them, and `SIGQUIT`, which a later tester (a model) found missing. `test_any_warning_from_a_scheduler_needs_a_check` fails without it.
