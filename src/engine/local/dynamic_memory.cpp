@@ -24,6 +24,7 @@ bool DynamicMemory::has_attached(std::span<const Run> runs) {
       ever_attached_.cover({address, address + size});
       unsurveyed_[address] = read_;
     } else if (const Stretch region = regions_.region_from(address); regions_.detach(address)) {
+      if (exposed().has_some_of(region)) newly_detached_.cover(region);
       exposed().remove(region, reported_.meets(region));
       ever_detached_.cover(region);
       reattached_.erase(address);
@@ -49,9 +50,9 @@ Time DynamicMemory::reattached_by(const Stretch& offsets, Time now) {
   return latest;
 }
 
-Stretch DynamicMemory::take_news_of_reattached() {
-  if (log().urgent > surveyed_) survey(true);
-  return std::exchange(newly_reattached_, {});
+Stretch DynamicMemory::take_news_of_detached() {
+  has_attached({});
+  return std::exchange(newly_detached_, {});
 }
 
 Stretch DynamicMemory::region_from(std::int64_t offset) {
@@ -91,9 +92,8 @@ void DynamicMemory::survey(bool is_needed) {
     if (change > surveyed_) continue;  // the survey may have found an earlier mapping there
     const Stretch region = regions_.region_from(address);
     expose(*pages, region);
-    if (!ever_detached_.meets(region) || !exposed().has_some_of(region)) continue;
-    reattached_.try_emplace(address);
-    newly_reattached_.cover(region);
+    if (ever_detached_.meets(region) && exposed().has_some_of(region))
+      reattached_.try_emplace(address);
   }
   std::erase_if(unsurveyed_, [&](const auto& each) { return each.second <= surveyed_; });
   publish_survey();

@@ -18,7 +18,7 @@ class DynamicMemory final : public ProcessMemory {
   Stretch region_from(std::int64_t offset) override;
   Stretch ever_exposed() override;
   Time reattached_by(const Stretch& offsets, Time now) override;
-  Stretch take_news_of_reattached() override;
+  Stretch take_news_of_detached() override;
   void follow_reports(const Stretch& offsets) override;
   bool may_stall() override;
   bool may_have_aliases() override;
@@ -41,7 +41,7 @@ class DynamicMemory final : public ProcessMemory {
   Stretch ever_attached_;
   Stretch ever_detached_;
   Stretch reported_;
-  Stretch newly_reattached_;
+  Stretch newly_detached_;
   std::map<std::int64_t, std::optional<Time>> reattached_;  // by address
   std::map<std::int64_t, std::uint64_t> unsurveyed_;  // later regions, and their places in the log
 };

@@ -30,14 +30,12 @@ bool Server::knows_aliases(Target& target, Answer& answer) {
   return false;
 }
 
-// Another rank may have written to shared memory while it was detached here.
-void Server::follow_reattached(Target& target) {
-  const Stretch offsets = target.memory->take_news_of_reattached();
+// Another rank may write to shared memory while it is detached here, and it may return at any time.
+void Server::follow_detached(Target& target) {
+  const Stretch offsets = target.memory->take_news_of_detached();
   if (offsets.empty()) return;
   shut_gate(target);
-  for (LockQueue::List* epochs : {&target.lock.holders(), &target.lockless}) {
-    for (const Epoch& epoch : *epochs) target.ledger.lose_track(epoch.writer, offsets);
-  }
+  target.ledger.lose_track(offsets);
 }
 
 void Server::mark_aliases() {

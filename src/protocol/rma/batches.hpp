@@ -60,6 +60,12 @@ class Batches {
     return batch;
   }
 
+  void for_each(auto visit) {
+    for (Batch& batch : slots_) {
+      if (batch.id != 0) visit(batch);
+    }
+  }
+
   std::size_t size() const { return slots_.size() - free_.size(); }
   bool empty() const { return size() == 0; }
 

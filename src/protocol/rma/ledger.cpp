@@ -156,9 +156,15 @@ void Ledger::close(Writer& writer) {
   }
 }
 
-void Ledger::lose_track(const Writer& writer, const Stretch& offsets) {
-  for (BatchId id = writer.first; id != 0; id = batches_[id].next)
-    batches_[id].is_spoiled |= batches_[id].stretch.meets(offsets);
+// A batch that has left the log is judged by its interval.
+void Ledger::lose_track(const Stretch& offsets) {
+  for (std::size_t i = 0; i < log_.size(); ++i) {
+    const auto& [run, id] = log_[i];
+    if (run.count == 0 || !run.stretch().meets(offsets)) continue;
+    if (Batch* batch = batches_.find(id)) batch->is_spoiled = true;
+  }
+  batches_.for_each(
+      [&](Batch& batch) { batch.is_spoiled |= batch.folded() && batch.stretch.meets(offsets); });
 }
 
 // Lets go of a holder's batches that the flush `before` covers. Returns the first that is left.

@@ -70,8 +70,8 @@ class Ledger {
   // Confirms all its writes so far.
   void save(Writer& writer);
   void close(Writer& writer);
-  // Its report will be spoiled unless its writes so far among these offsets are saved first.
-  void lose_track(const Writer& writer, const Stretch& offsets);
+  // The writes so far among these offsets will spoil any later report that has them.
+  void lose_track(const Stretch& offsets);
 
   // Reports the writer's unsaved bytes. `in_doubt` says that a Confirm may have been lost.
   const Report& file(Writer& writer, Rank origin, Cause cause, bool in_doubt, Effort& allowance);

@@ -205,7 +205,7 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
   Target& target = *epoch.target;
   Ledger& ledger = target.ledger;
   for_each_overlapping(target, [&](Target& other) { shut_gate(other); });  // for new terms
-  follow_reattached(target);
+  follow_detached(target);
   const Report& report = epoch.direct
                              ? ledger.file_direct(target.bounds.size(), epoch.origin, cause)
                              : ledger.file(epoch.writer, epoch.origin, cause, in_doubt, allowance_);

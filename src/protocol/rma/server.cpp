@@ -41,7 +41,7 @@ void Server::read_regions(Rank rank, ContextId window) {
   if (Target* target = find_target(rank, window)) {
     target->memory->has_attached({});
     target->memory->look_for_aliases();
-    follow_reattached(*target);
+    follow_detached(*target);
   }
 }
 

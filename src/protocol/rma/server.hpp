@@ -249,7 +249,7 @@ class Server {
 
   // alias_turns.cpp
   bool may_follow_aliases(Epoch& writer);
-  void follow_reattached(Target& target);
+  void follow_detached(Target& target);
   bool knows_aliases(Target& target, Answer& answer);
   bool has_turn(Target& target) { return !target.is_aliased || ask_for_turn(target); }
   bool ask_for_turn(Target& target);

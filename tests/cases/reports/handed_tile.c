@@ -7,11 +7,17 @@
 //   early     The same, but before the origin dies. The ranges must be refused
 //   flushed   As "early", but the origin flushes before the loan, and puts again after it. The
 //             range must have flags 0
+//   counted   As "early", but the tile is still away when the repairer reads the ranges
+//   digested  As "early", but the tile comes back just after the death, and the origin has also
+//             written many bytes below it, which the engine reads first
+//   between   The origin also wrote below the tile. Between the two, another tile comes and goes,
+//             where private memory has been. The range must have flags 0
 #include <fcntl.h>
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -20,6 +26,9 @@ enum { kTarget, kNeighbour, kOrigin, kRepairer, kPage = 4096 };
 static const long kValue = 111;
 static int rank, file;
 static MPI_Win win;
+static const char* scene;
+
+static int is(const char* name) { return strcmp(scene, name) == 0; }
 
 static long* take(int tile, long* place) {
   const int flags = MAP_SHARED | (place != NULL ? MAP_FIXED : 0);
@@ -59,7 +68,7 @@ static void lend_and_redo(long* tile) {
   if (rank == kTarget) {
     MPI_Win_detach(win, tile), show_engine();
     tell(kNeighbour), hear(kNeighbour);
-    MPI_Win_attach(win, tile, kPage);
+    if (!is("counted") && !is("digested")) MPI_Win_attach(win, tile, kPage);
   } else if (rank == kNeighbour) {
     hear(kTarget);
     tile = take(1, NULL);
@@ -77,9 +86,32 @@ static void put_and_await(const long* tile, MPI_Aint place, int word) {
   while (rank == kTarget && ((const volatile long*)tile)[word] != kValue) usleep(1000);
 }
 
+// Attaches so many private bytes, and tile 1 three pages above them.
+static long* take_above(long bytes) {
+  char* low =
+      mmap(NULL, bytes + 4L * kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  MPI_Win_attach(win, low, bytes);
+  return take(1, (long*)(low + bytes + 3L * kPage));
+}
+
+static void put_below(const long* tile, MPI_Aint place, int bytes) {
+  if (rank == kOrigin) {
+    const char* ones = memset(malloc(bytes), 1, bytes);
+    MPI_Put(ones, bytes, MPI_BYTE, kTarget, place - 3L * kPage - bytes, bytes, MPI_BYTE, win);
+  }
+  while (rank == kTarget && ((const volatile char*)tile)[-3L * kPage - 1] != 1) usleep(1000);
+}
+
+static void come_and_go(long* place) {
+  MPI_Win_attach(win, place, kPage), MPI_Win_detach(win, place);
+  MPI_Win_detach(win, take(2, place));
+}
+
 int main(int argc, char** argv) {
-  const int is_redone = strcmp(argv[1], "redone") == 0, is_early = strcmp(argv[1], "early") == 0;
-  const int is_flushed = strcmp(argv[1], "flushed") == 0;
+  scene = argv[1];
+  const int is_late = is("counted") || is("digested"), is_early = is("early") || is_late;
+  const int is_redone = is("redone"), is_flushed = is("flushed");
+  const int below = is("digested") ? 64 << 20 : is("between") ? kPage : 0;
   int ok = 1;
   MPI_Init(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
@@ -89,15 +121,17 @@ int main(int argc, char** argv) {
   MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_WORLD, &win);
   MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
   long* tile = NULL;
-  if (!is_redone && !is_early && !is_flushed) {
-    tile = swap_tiles(strcmp(argv[1], "remap") == 0);
+  if (is("handover") || is("remap")) {
+    tile = swap_tiles(is("remap"));
   } else if (rank == kTarget) {
-    tile = take(1, NULL);
+    tile = below != 0 ? take_above(below) : take(1, NULL);
   }
   MPI_Aint place = (MPI_Aint)tile, offset, length;
   MPI_Bcast(&place, 1, MPI_AINT, kTarget, MPI_COMM_WORLD);
   if (rank == kOrigin) lock(kTarget);
+  if (below != 0) put_below(tile, place, below);
   put_and_await(tile, place, 0);
+  if (is("between") && rank == kTarget) come_and_go(tile - 2L * kPage / sizeof(long));
   if (is_flushed && rank == kOrigin) MPI_Win_flush(kTarget, win);
   if (is_early || is_flushed) MPI_Barrier(MPI_COMM_WORLD), lend_and_redo(tile);
   if (is_flushed) MPI_Barrier(MPI_COMM_WORLD), put_and_await(tile, place, 1);
@@ -109,8 +143,11 @@ int main(int argc, char** argv) {
     if (rank == kTarget) tell(kRepairer);
     if (rank == kRepairer) hear(kTarget);
   }
+  if (is("digested") && rank == kTarget)
+    hear(kOrigin), MPI_Win_attach(win, tile, kPage), tell(kRepairer);
   if (rank == kRepairer) {
     int flags = -1;
+    if (is("digested")) hear(kTarget);
     lock(kTarget);
     int error = MPIX_Win_reclaim_ranges(win, kTarget, 0, 1, &offset, &length, &flags);
     MPI_Win_unlock(kTarget, win);
