@@ -516,7 +516,7 @@ TEST_F(MembershipTest, AMachineIsNotBlamedForAPairInWhichItWasTheBetterEnd) {
   for (const MachineId partner : {4, 3}) {
     complain(1, partner);
     at(1).trial_passed(kBestRuns, now_);
-    at(partner).trial_passed(partner == 4 ? 8 : 32, now_);
+    at(partner).trial_passed(partner == 4 ? 8 : kBestRuns, now_);
     run(4s);
     EXPECT_EQ(at(0).state(partner), MachineState::kExpelled);
   }
