@@ -9,4 +9,4 @@ Two to five took 3 to 25 s in `MPI_File_write_at`, and two in `MPI_File_iwrite_a
 
 **Fix.** None was tried, for lack of time. An attempt that only met another waiter could leave the clock alone.
 
-**Test.** `files/kept_lock_crowded` is expected to fail. It asks for three refusals in a row, so that no lucky round passes it.
+**Test.** `files/kept_lock_crowded` is expected to fail. It asks for 20 refusals in a row. With three, it passed by luck in 2 of 20 runs, half of which had their threads held up at random.

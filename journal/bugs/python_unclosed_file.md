@@ -17,7 +17,7 @@ Three other forms still lose such a file: memory of a script's class, a window t
 Memory that only an attribute of the subclass keeps, behind `MPI.buffer.fromaddress`, now ends with the script's last reference to the window.
 
 **A regression.** A later tester (a model) found that a reduction of the script's could run inside `Create`. The pending call then ran before mpi4py had stored the memory, and kept nothing. A peer's put landed in another array.
-The library now looks for the object as the last step of the call. `python/python_reduce_in_create` failed 3 of 3 before that with mpi4py 4, and passes either way with version 3.
+The library now narrows its hold to the memory as the last step of the call. I first moved the search for the object there too, but the tester showed that a `gc.freeze` during the call then hid it. The case's form `freeze` has that. `python/python_reduce_in_create` failed 3 of 3 before that with mpi4py 4, and passes either way with version 3.
 
 **Cost.** None.
 

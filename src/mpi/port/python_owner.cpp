@@ -216,12 +216,19 @@ Owner owner_of(const void* handle, Class kind) {
         result_of(PyObject_GetAttrString(mpi4py, kNames[static_cast<std::size_t>(kind)]));
     // A window may be of the script's own subclass.
     if (!type || (kind != Class::kWindow && !may_follow_header(handle, type.get()))) return nullptr;
-    Owner owner = newest_that([&](void* object) {
+    return newest_that([&](void* object) {
       return distance(object, handle) <= kLongestHeader &&
              PyObject_IsInstance(object, type.get()) == 1;
     });
-    if (!owner || kind != Class::kWindow) return owner;
-    return memory_of(std::move(owner), type.get());
+  });
+}
+
+void keep_only_memory(Owner& window) {
+  if (!window) return;
+  in_interpreter([&] {
+    const Object plain_type = result_of(PyObject_GetAttrString(mpi4py, "Win"));
+    window = memory_of(std::move(window), plain_type.get());
+    return Owner();
   });
 }
 

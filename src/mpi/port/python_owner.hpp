@@ -34,6 +34,8 @@ enum class Class : std::uint8_t { kRequest, kPersistentRequest, kWindow };
 // The object that contains `handle`, or null if the caller is not mpi4py.
 // Other threads may enter the library meanwhile.
 Owner owner_of(const void* handle, Class kind);
+// For a window's owner. No Python code may run between this and the return to mpi4py.
+void keep_only_memory(Owner& window);
 // The same for the object that has the arguments of a one-sided call, until the call returns.
 Owner owner_of_fetch(const void* result);
 

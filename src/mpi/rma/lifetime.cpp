@@ -115,6 +115,7 @@ Window& create(int flavor, MPI_Aint size, MPI_Aint unit, MPI_Info info, MPI_Comm
   listen();
   auto window = std::make_shared<Window>();
   window->flavor = flavor;
+  window->owner = port::python::owner_of(handle, port::python::Class::kWindow);
   std::size_t alignment = 1;
   std::optional<Error> error;
   attempt(error, [&] {
@@ -135,7 +136,7 @@ Window& create(int flavor, MPI_Aint size, MPI_Aint unit, MPI_Info info, MPI_Comm
   *handle = window->handle = windows.insert(window);
   if (on_window_created != nullptr) on_window_created();
   // Last, since the waits above can run the script's reductions before its object has the memory.
-  window->owner = port::python::owner_of(handle, port::python::Class::kWindow);
+  port::python::keep_only_memory(window->owner);
   return *window;
 }
 

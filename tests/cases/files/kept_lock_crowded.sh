@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Five ranks' nonblocking writes in atomic mode wait for a lock that rank 0 keeps. Each of three such
-# writes must be refused after 3 s. "control" has one waiter.
+# Five ranks' nonblocking writes in atomic mode wait for a lock that rank 0 keeps. Each of 20 such
+# writes must be refused within 5 s. "control" has one waiter.
 . "$(dirname "$0")/../lib/common.sh"
 cat > model.c <<'END'
 #include <fcntl.h>
@@ -15,9 +15,10 @@ int main(void) {
   MPI_File_open(MPI_COMM_WORLD, "field", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   MPI_File_set_atomicity(file, 1);
   if (rank == 0 && lockf(open("field", O_RDWR), F_LOCK, 0)) return 2;
-  for (int round = 0; round < 3; ++round) {
+  for (int round = 0; round < 20; ++round) {
     MPI_Request write;
     MPI_Barrier(MPI_COMM_WORLD);
+    alarm(5);
     MPI_File_iwrite_at_all(file, rank, "x", 1, MPI_CHAR, &write);
     refusals += MPI_Wait(&write, MPI_STATUS_IGNORE) == MPI_ERR_FILE_IN_USE;
   }
@@ -26,4 +27,4 @@ int main(void) {
 }
 END
 "$BIN/mpicc" model.c -o model || exit 2
-expect 3 "$(LIMIT=15 job -n $((control ? 2 : 6)) ./model < /dev/null)"
+expect 20 "$(LIMIT=120 job -n $((control ? 2 : 6)) ./model < /dev/null)"
