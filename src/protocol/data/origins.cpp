@@ -89,19 +89,28 @@ void Origins::take_revoke(Turn& turn, const wire::Record& request) {
   outbox.warn_of_revocation();
   outboxes_.drain_locked(turn, origin, Reach::kEverything);
   router_.tell(turn, origin.rank, wire::Revoked{revoke->epoch, outbox.position()});
+  turn.stop_writing();
   // The entry may be the one that stands for all ranks whose worlds have ended.
   const auto done =
       wire::header_for<wire::RevokeDone>(request.header.destination, request.header.source);
+  // The target must hear of the cut before another thread can drain a Confirm from beyond it.
+  if (context_.is_local(done.destination)) {
+    end_revocation(turn, done, revoke->epoch);
+    return ranks_.leave(turn);
+  }
   wire::put(router_.send(turn, done), wire::RevokeDone{revoke->epoch});
   turn.stop_writing();
 }
 
 void Origins::take_revoke_done(Turn& turn, const wire::Record& record) {
-  LocalRank& target = ranks_.at(record.header.destination);
+  if (const auto done = record.as<wire::RevokeDone>())
+    end_revocation(turn, record.header, done->epoch);
+}
+
+void Origins::end_revocation(Turn& turn, const wire::Header& done, std::uint64_t epoch) {
+  LocalRank& target = ranks_.at(done.destination);
   if (turn.target != &target) ranks_.enter(turn, target);
-  if (const auto done = record.as<wire::RevokeDone>()) {
-    target.server.revoke_done(record.header.source, done->epoch);
-  }
+  target.server.revoke_done(done.source, epoch);
 }
 
 }  // namespace tidelock::protocol::data

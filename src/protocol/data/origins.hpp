@@ -31,6 +31,7 @@ class Origins {
   void take_state(Turn& turn, const SharedLink& from, const wire::Record& record);
   void take_revoke(Turn& turn, const wire::Record& request);
   void take_revoke_done(Turn& turn, const wire::Record& record);
+  void end_revocation(Turn& turn, const wire::Header& done, std::uint64_t epoch);
 
   const Context& context_;
   Links& links_;
