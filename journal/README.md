@@ -306,6 +306,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [handed_tile](bugs/handed_tile.md) | Shared memory that passed from one rank to another got wrong flags |
 | [surveyor_rests](bugs/surveyor_rests.md) | An engine could put off its look at new mappings for minutes |
 | [mapped_after_attach](bugs/mapped_after_attach.md) | Shared memory that is mapped into attached addresses is not seen as an alias |
+| [confirm_after_cut](bugs/confirm_after_cut.md) | A write whose flush failed was in no report |
 
 ### Window memory and limits
 

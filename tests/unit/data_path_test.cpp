@@ -62,7 +62,7 @@ class Side final : DataPath::Host,
   void publish(Rank /*rank*/) override {}
   void chores_waiting() override {}
   bool from_rank(Turn& /*turn*/, const wire::Record& /*record*/) override { return false; }
-  void lock_event(const LockEvent& /*event*/) override {}
+  void lock_event(const LockEvent& event) override { lock_events.push_back(event); }
   void silent_machine_awaited(MachineId /*machine*/) override {}
   std::size_t send(LinkId link, std::span<const Bytes> frames) override {
     for (const Bytes frame : frames)
@@ -81,6 +81,7 @@ class Side final : DataPath::Host,
   std::array<int, kEach> delivered{};  // by the sender's number on its machine
   Time cost{};                         // of each record
   std::function<void()> meanwhile;     // what another thread does during each
+  std::vector<LockEvent> lock_events;
   DataPath data;
   CheckpointStores stores{data, *this, *this};
   Turn turn;
@@ -166,6 +167,45 @@ TEST_F(DataPathTest, ADeadRanksLastRecordsAreAcknowledgedEvenIfAnotherThreadAnsw
   step();
   ASSERT_EQ(there.delivered[1], 1);
   EXPECT_TRUE(here.data.origins().still_owed(notices).empty());
+}
+
+TEST_F(DataPathTest, AConfirmThatAnotherThreadDrainsAfterARevocationSavesNothing) {
+  struct Plain final : Memory {
+    explicit Plain(std::byte* bytes) : Memory(bytes) {}
+  };
+  static std::array<std::byte, 8> word;
+  here.data.ranks().with_server(here.turn, 0, [](Server& server) {
+    server.expose(0, {.window = 1, .size = std::ssize(word)}, std::make_unique<Plain>(word.data()));
+  });
+  const wire::Lock lock{.epoch = 1, .window = 1};
+  const wire::Operation put{.epoch = 1, .runs = 1};
+  Blob operand(sizeof(tidelock::Run) + word.size());
+  wire::put(operand.data(), tidelock::Run{0, std::ssize(word)});
+  here.outboxes[1].post(1, 0, lock);
+  here.outboxes[1].post(wire::header_for<wire::Operation>(1, 0, operand.size()),
+                        wire::bytes_of(put), operand);
+  here.outboxes[1].post(1, 0, wire::Sync{1, 1, wire::Purpose::kFlush});
+  here.outboxes[2].post(2, 0, lock);
+  looks_in(1);
+  here.data.origins().tell_targets(here.turn, 1, wire::Condition::kPaused);
+  for (int i = 0; i < 100 && here.turn.loopback.empty(); ++i, time += timing::kTick)
+    here.data.tick(here.turn);
+
+  const Buffer looped = std::exchange(here.turn.loopback, {});
+  Bytes rest = looped.view();
+  while (const auto record = wire::take_record(rest))
+    here.data.router().accept(here.turn, record, {});
+  here.data.ranks().leave(here.turn);
+  ASSERT_EQ(here.outboxes[1].revocations, 1);
+
+  Turn other;
+  here.outboxes[1].post(1, 0, wire::Confirm{1, 1});
+  here.data.outboxes().drain(other, 1, DataPath::Reach::kEverything);
+  here.data.flush(other);
+  here.data.flush(here.turn);
+  ASSERT_FALSE(here.lock_events.empty());
+  EXPECT_EQ(here.lock_events.front().kind, LockEvent::Kind::kReclaimed);
+  EXPECT_EQ(here.lock_events.front().bytes, word.size());
 }
 
 TEST_F(DataPathTest, ADeadRankIsOwedNothingThatOthersSentAfterIt) {
