@@ -14,8 +14,8 @@ That this race caused the one recorded failure is an inference from the symptom.
 
 **Not chosen.** Taking the whole loopback there would run handlers that lock other outboxes. Putting the cut into `RevokeDone` would not help, since the `Confirm` comes first.
 
-**The same mistake elsewhere.** A loopback belongs to one thread, so it orders nothing against other threads. Intents already go through a mailbox for that reason. The other records that take it are `Revoke` itself, and questions about offers and results.
+**The same mistake elsewhere.** A loopback belongs to one thread, so it orders nothing against other threads. Intents already go through a mailbox for that reason. The other records that take it are `Revoke` itself, canvasses, and questions about offers and results.
 
 **Cost.** None: only a revocation runs this code.
 
-**Test.** `DataPathTest.AConfirmThatAnotherThreadDrainsAfterARevocationSavesNothing` plays both threads, and finds an empty report without the fix. With the fix, the tester's case had all of its 120 writes reported, in one run.
+**Test.** `DataPathTest.AConfirmThatAnotherThreadDrainsAfterARevocationSavesNothing` plays both threads, and finds an empty report without the fix. With the fix, the tester's case had all of its 120 writes reported in my run, and all 338 in another tester's.

@@ -21,3 +21,10 @@ It also refused a report with writes on both sides of a new tile (`between`), si
 
 **Cost.** Detaching shared memory takes an exchange with the engine, but no survey. Before Linux 6.11 so does detaching any memory that is not from the library. In three runs of 2,000 rounds, a detachment took 2 to 6 µs in place of under 1. With three threads it took about 100 µs, since it waits behind the surveys for the others' attachments.
 Detaching shared memory also reads the window's log of unsaved writes once, which was not timed. Writes and flushes do nothing more.
+
+## A tile in place of private memory
+
+The next tester (a model) found what the last change had dropped: a shared tile that takes the address of a private region, which was detached under an unflushed put. A rollback then undid the neighbour's saved put, 3 of 3 times.
+Such an attachment spoils the earlier writes at its addresses again. `reports/handed_tile-replaced` fails without that.
+
+Private memory in place of private memory is still rolled back, as it always was. MPI forbids detaching memory that an open epoch is writing to.

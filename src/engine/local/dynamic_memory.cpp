@@ -92,8 +92,9 @@ void DynamicMemory::survey(bool is_needed) {
     if (change > surveyed_) continue;  // the survey may have found an earlier mapping there
     const Stretch region = regions_.region_from(address);
     expose(*pages, region);
-    if (ever_detached_.meets(region) && exposed().has_some_of(region))
-      reattached_.try_emplace(address);
+    if (!ever_detached_.meets(region) || !exposed().has_some_of(region)) continue;
+    reattached_.try_emplace(address);
+    newly_detached_.cover(region);  // what it replaces may have been private
   }
   std::erase_if(unsurveyed_, [&](const auto& each) { return each.second <= surveyed_; });
   publish_survey();

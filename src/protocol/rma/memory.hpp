@@ -47,7 +47,8 @@ class Memory {
   // The date of the latest region of shared memory among these offsets that may have taken the
   // place of a detached one. A region's date is the first `now` that is given for it.
   virtual Time reattached_by(const Stretch& /*offsets*/, Time /*now*/) { return kLongAgo; }
-  // Holds all the regions of shared memory that have been detached since the last call.
+  // Holds all the regions of shared memory that have been detached since the last call, or that may
+  // have taken the place of a detached one.
   virtual Stretch take_news_of_detached() { return {}; }
   // Its reports lie among these offsets. Shared memory there counts as exposed even once detached.
   virtual void follow_reports(const Stretch& /*offsets*/) {}

@@ -12,6 +12,8 @@
 //             written many bytes below it, which the engine reads first
 //   between   The origin also wrote below the tile. Between the two, another tile comes and goes,
 //             where private memory has been. The range must have flags 0
+//   replaced  The put is in private memory, whose address a tile then takes. The ranges must be
+//             refused
 #include <fcntl.h>
 #include <mpi-ext.h>
 #include <mpi.h>
@@ -123,6 +125,9 @@ int main(int argc, char** argv) {
   long* tile = NULL;
   if (is("handover") || is("remap")) {
     tile = swap_tiles(is("remap"));
+  } else if (rank == kTarget && is("replaced")) {
+    tile = mmap(NULL, kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    MPI_Win_attach(win, tile, kPage);
   } else if (rank == kTarget) {
     tile = below != 0 ? take_above(below) : take(1, NULL);
   }
@@ -132,6 +137,7 @@ int main(int argc, char** argv) {
   if (below != 0) put_below(tile, place, below);
   put_and_await(tile, place, 0);
   if (is("between") && rank == kTarget) come_and_go(tile - 2L * kPage / sizeof(long));
+  if (is("replaced") && rank == kTarget) MPI_Win_detach(win, tile), take(1, tile);
   if (is_flushed && rank == kOrigin) MPI_Win_flush(kTarget, win);
   if (is_early || is_flushed) MPI_Barrier(MPI_COMM_WORLD), lend_and_redo(tile);
   if (is_flushed) MPI_Barrier(MPI_COMM_WORLD), put_and_await(tile, place, 1);
@@ -152,8 +158,9 @@ int main(int argc, char** argv) {
     int error = MPIX_Win_reclaim_ranges(win, kTarget, 0, 1, &offset, &length, &flags);
     MPI_Win_unlock(kTarget, win);
     MPI_Error_class(error, &error);
-    ok = is_early ? error == MPI_ERR_RMA_CONFLICT
-                  : error == MPI_SUCCESS && flags == (is_redone ? MPIX_RANGE_DIRECT : 0);
+    ok = is_early || is("replaced")
+             ? error == MPI_ERR_RMA_CONFLICT
+             : error == MPI_SUCCESS && flags == (is_redone ? MPIX_RANGE_DIRECT : 0);
     printf("RESULT name=handed_tile ok=%d error=%d flags=%d\n", ok, error, flags);
   }
   MPI_Win_free(&win);
