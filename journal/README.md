@@ -224,6 +224,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [stalled-rehearsal](checks/stalled-rehearsal.md) | Two network cases failed in one stall of the host |
 | [testers-of-the-third-landing](checks/testers-of-the-third-landing.md) | Testers of the third landing |
 | [exit-before-init](checks/exit-before-init.md) | An exit before MPI_Init that did not end a job |
+| [testers-of-the-fourth-landing](checks/testers-of-the-fourth-landing.md) | Testers of the fourth landing |
 
 ## Bugs
 
