@@ -109,7 +109,7 @@ The host took 0.7 to 3.6 s of processor time from each run of the old code, and 
 
 ## At `486b825e`, seven runs each
 
-This is the last of the fixes. The rows between machines ran for 1 s.
+The later fixes touch only revocations, attachments of shared memory, signals and Python's windows, and were not timed. The rows between machines ran for 1 s.
 
 | Workload, ranks/machines | Before | After | Ratio |
 |---|--:|--:|--:|

@@ -23,7 +23,9 @@ It records what ranks send and get back, in epochs and in checkpoint calls, unde
 | `662acf39` | 63 of 64 | 2.6 million | 92,146 | A pair at 60% loss was not expelled within 60 s |
 | `20bd198b` | 37 of 37 | 1.2 million | 63,066 | |
 | `486b825e` | 84 of 85 | 2.9 million | 126,413 | [A write in no report](../bugs/confirm_after_cut.md), which is fixed |
+| `1c350705` | 64 of 64 | 0.9 million | 30,183 | |
 
+One line of the product changed after `1c350705`, about shared regions that are attached.
 Its first tester relaxed the checkers in five places, for outcomes that the manual or MPI allows. Later testers left them unchanged.
 It does not check messages, collectives, files, ensembles, Slurm, the naming of slow machines, the guards, or more than nine machines.
 
@@ -36,6 +38,7 @@ The tests now name the best grade. A tester checked that change, and found one p
 
 - `python_unclosed_file` and the plain form of `python_reduce_in_create` show their bugs only with mpi4py 4. CI has version 3.
 - An open case counts any failure as the expected one, even a set-up that failed.
+- The test of a folder that loses a written save runs on tmpfs, since the product's look gives up after 2 s on a busy disk. Such a job exits with 0.
 - On a slow machine, `last_round` and `alias_in_write` can pass without meeting their races.
 - `pgid_site-suspend` fails if an agent stalls for the 2 s between Slurm's two signals. Nobody could rule out that `large_rack` passes by chance; it failed as expected in 12 runs of 12.
 
