@@ -9,6 +9,7 @@
 #include <set>
 
 #include "protocol/cluster/datagram.hpp"
+#include "protocol/cluster/stalls.hpp"
 
 namespace tidelock::protocol {
 namespace {
@@ -442,6 +443,8 @@ TEST_F(MembershipTest, TheAbortOfADeafSideDoesNotEndTheMajority) {
   for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.has_value(), machine.id < 2);
 }
 
+constexpr auto kBestRuns = cluster::Stalls::kTrialsForGrade.back();
+
 TEST_F(MembershipTest, OfAStuckPairTheEndThatFailsItsTrialsIsExpelled) {
   start(5, 1, kTolerant);
   const Time stalled = now_;
@@ -450,7 +453,7 @@ TEST_F(MembershipTest, OfAStuckPairTheEndThatFailsItsTrialsIsExpelled) {
   at(1).stream_stalled(4, stalled, now_);
   run(100ms);
   EXPECT_EQ(at(4).witnesses(), (std::vector<MachineId>{0, 2, 3}));
-  at(4).trial_passed(32, now_);
+  at(4).trial_passed(kBestRuns, now_);
   EXPECT_TRUE(at(4).witnesses().empty());
   run(4s);
   EXPECT_EQ(at(0).state(1), MachineState::kExpelled);
@@ -464,7 +467,7 @@ TEST_F(MembershipTest, OfAStuckPairTheEndThatPassesOnlyAFewTrialsInARowIsExpelle
   at(1).stream_stalled(4, stalled, now_);
   run(100ms);
   at(1).trial_passed(9, now_);
-  at(4).trial_passed(32, now_);
+  at(4).trial_passed(kBestRuns, now_);
   run(4s);
   EXPECT_EQ(at(0).state(1), MachineState::kExpelled);
   EXPECT_EQ(at(0).state(4), MachineState::kLive);
@@ -477,7 +480,7 @@ TEST_F(MembershipTest, VotersSpareAnEndWhoseTrialsTheProposerHasNotHeardOf) {
   at(0).stream_stalled(4, stalled, now_);
   run(100ms);
   without_news_ = {0};
-  at(4).trial_passed(32, now_);
+  at(4).trial_passed(kBestRuns, now_);
   run(4s);
   without_news_.clear();
   run(4s);
@@ -501,7 +504,7 @@ TEST_F(MembershipTest, ASickMachineThatPassesItsTrialsCostsOneHealthyOneAtMost) 
   start(5, 1, kTolerant);
   for (const MachineId partner : {4, 3}) {
     complain(1, partner);
-    for (const MachineId id : {MachineId{1}, partner}) at(id).trial_passed(32, now_);
+    for (const MachineId id : {MachineId{1}, partner}) at(id).trial_passed(kBestRuns, now_);
     run(4s);
   }
   EXPECT_EQ(at(0).state(1), MachineState::kExpelled);
@@ -512,7 +515,7 @@ TEST_F(MembershipTest, AMachineIsNotBlamedForAPairInWhichItWasTheBetterEnd) {
   start(5, 1, kTolerant);
   for (const MachineId partner : {4, 3}) {
     complain(1, partner);
-    at(1).trial_passed(32, now_);
+    at(1).trial_passed(kBestRuns, now_);
     at(partner).trial_passed(partner == 4 ? 8 : 32, now_);
     run(4s);
     EXPECT_EQ(at(0).state(partner), MachineState::kExpelled);
