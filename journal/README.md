@@ -849,3 +849,4 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | | [disk-writers-and-own-pieces](paths/disk-writers-and-own-pieces.patch) | Writing several packs at once, and a shorter way to restore | [checkpoints-on-disk](checkpoints-on-disk.md) |
 | Fortran | [sizeof-in-header](paths/sizeof-in-header.patch) | `MPI_SIZEOF` in `mpif.h` | [bugs/fortran-missing-names](bugs/fortran-missing-names.md) |
 | Window memory | [shared-freed-room](paths/shared-freed-room.patch) | One list of freed room for a machine | [bugs/file_limit_leaders](bugs/file_limit_leaders.md) |
+| Several | [last-mends](paths/last-mends.patch) | Mends that have not yet passed CI | [last-mends](last-mends.md) |
