@@ -38,7 +38,8 @@ DEFECT = re.compile(r"CHECK failed|ERROR: \w+Sanitizer|WARNING: ThreadSanitizer|
 
 def _fields_after_name(pid):
     """A stranger's name may be any bytes."""
-    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].decode().split()
+    text = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].decode()
+    return text.replace("X", "Z").split()  # a zombie shows an X while it is being reaped
 
 
 def _living_processes():

@@ -6,6 +6,7 @@ import shutil
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -157,6 +158,18 @@ def test_the_stall_meter_sees_a_stop(mpi):
     time.sleep(0.5)
     process.signal_all(signal.SIGCONT)
     assert float(process.wait().stdout) > 0.45
+
+
+def test_a_process_that_is_being_reaped_stays_dead():
+    seen = set()
+    with ThreadPoolExecutor() as reaper:
+        for _ in range(300):
+            pid = os.posix_spawnp("true", ["true"], {})
+            os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+            reaped = reaper.submit(os.waitpid, pid, 0)
+            while not reaped.done():
+                seen.add(state(pid))
+    assert seen == {"Z"}
 
 
 def test_a_change_touches_its_own_tests():
