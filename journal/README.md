@@ -172,6 +172,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [fault-tests](fault-tests.md) | How fault tests order their steps |
 | [fault-runs](fault-runs.md) | Early runs of those tests |
 | [chance-in-tests](chance-in-tests.md) | Tests that failed by chance |
+| [reaped_state](bugs/reaped_state.md) | A dead process passed for alive in a test |
+| [unit_shard_limit](bugs/unit_shard_limit.md) | A shard of the unit tests ran past its limit |
 | [shared-cores](shared-cores.md) | Letting tests that mostly wait share cores |
 | [own-cores](own-cores.md) | Giving tests their own cores |
 | [thread-sanitizer](thread-sanitizer.md) | The engine under ThreadSanitizer |

@@ -9,8 +9,13 @@ SHARDS = 8
 
 @pytest.mark.parametrize("shard", range(SHARDS))
 def test_unit_tests(mpi, shard):
-    env = {"GTEST_TOTAL_SHARDS": str(SHARDS), "GTEST_SHARD_INDEX": str(shard)}
-    mpi.spawn(mpi.program("unit/unit_tests"), "--gtest_brief=1", env=env).wait(timeout=300)
+    """Each test has a process and a limit of its own, so it does not matter which share a shard."""
+    program = mpi.program("unit/unit_tests")
+    count = mpi.spawn(program, "--gtest_list_tests").wait().stdout.count("\n  ")
+    assert count > shard
+    for index in range(shard, count, SHARDS):
+        env = {"GTEST_TOTAL_SHARDS": str(count), "GTEST_SHARD_INDEX": str(index)}
+        mpi.spawn(program, "--gtest_brief=1", env=env).wait(timeout=300)
 
 
 @KNOWN_ISSUE
