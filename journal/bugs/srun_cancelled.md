@@ -18,3 +18,4 @@ It is not set in `MPI_Init`, where a program that sets its own handler later wou
 A task that Slurm sees end still takes its node along: a wrapper script that the signal kills, or a handler that calls `_exit` or raises the signal again.
 
 **Test.** Cases `checkpoints/srun_abort_after_save` and `srun_cancelled`. In the latter a PID namespace stands in for the cgroup. With real cgroups, one run lost the save before the fix, and two kept it afterwards.
+`srun_wrapper_cancelled` shows the loss behind a wrapper script, and is expected to fail. It holds if the script uses `exec`.
