@@ -19,6 +19,7 @@ static void hold(int engine, int seconds) {
     if (thread && (ptrace(PTRACE_SEIZE, thread, 0, 0) || ptrace(PTRACE_INTERRUPT, thread, 0, 0))) _exit(2);
   }
   fclose(fopen("held", "w"));
+  while (access("began", F_OK) != 0) usleep(1000);
   sleep(seconds);
   _exit(0);
 }
@@ -33,6 +34,7 @@ int main(int argc, char** argv) {
     if (fork() == 0) hold(engine, atoi(argv[1]));
     while (access("held", F_OK) != 0) usleep(1000);
     const double began = MPI_Wtime();
+    fclose(fopen("began", "w"));
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, win);
     MPI_Put(&one, 1, MPI_INT, 1, 0, 1, MPI_INT, win);
     MPI_Win_unlock(1, win);

@@ -19,11 +19,12 @@ if [ "$2" = control ]; then
 else
   "$bin/mpiexec" --timeout 30 -n 2 ./model < /dev/null > >(gzip > out.gz); status=$?
 fi
-sleep 1
+for _ in $(seq 200); do gzip -t out.gz 2> /dev/null && break; sleep 0.1; done
 lines=$(zcat out.gz 2> /dev/null | wc -l)
 # A script's own background work, which mpiexec inherits through exec.
 [ "$2" = control ] && how= || how=exec
 bash -c "(sleep 2; touch copied) & $how \"\$0\" --timeout 30 -n 2 ./model; exit" "$bin/mpiexec" < /dev/null > /dev/null
-sleep 3; [ -e copied ] && sibling=finished || sibling=killed
+for _ in $(seq 200); do [ -e copied ] && break; sleep 0.1; done
+[ -e copied ] && sibling=finished || sibling=killed
 ok=0; [ $status = 0 ] && [ "$lines" = 2000 ] && [ $sibling = finished ] && ok=1
 echo "RESULT name=killed_reader ok=$ok status=$status lines=$lines of=2000 sibling=$sibling"; [ $ok = 1 ]
