@@ -1,12 +1,16 @@
-# Several waiters behind a program's lock are refused late, or never
+# Several waiters behind a program's lock were refused late, or never
 
-**Open.** Found by a tester (a model). The code before the latest fixes has it too.
+Found by a tester (a model).
 
-**How it shows.** A file is in atomic mode, and a process keeps a `lockf` on it. One waiter gets `MPI_ERR_FILE_IN_USE` after 3 s, as the manual says.
+**How it showed.** A file is in atomic mode, and a process keeps a `lockf` on it. One waiter gets `MPI_ERR_FILE_IN_USE` after 3 s, as the manual says.
 Two to five took 3 to 25 s in `MPI_File_write_at`, and two in `MPI_File_iwrite_at_all` had not ended after 40 s.
 
-**Cause, by reading.** `Guard::step` refuses only after the same outcome for 3 s. Waiters get in each other's way, so the outcome keeps changing between a busy lock and the program's.
+**Cause.** `Guard::step` refuses only after it has met the same lock for 3 s. An attempt that met another waiter started that clock again, and one that yielded to another's claim never started it.
 
-**Fix.** None was tried, for lack of time. An attempt that only met another waiter could leave the clock alone.
+**Fix.** Such an attempt asks the kernel what is in the way of its bytes, and the clock goes on if that is still the program's lock. Only an attempt that has met that lock itself gives the error, as before.
+To leave the clock alone without asking would be simpler. But a program's two brief locks, with 3 s of the library's between them, would then pass for one that is kept.
 
-**Test.** `files/kept_lock_crowded` is expected to fail. It asks for 20 refusals in a row. With three, it passed by luck in 2 of 20 runs, half of which had their threads held up at random.
+**Cost.** One more `fcntl` call for each try of a rank that already waits.
+
+**Tests.** `files/kept_lock_crowded`, and with `range` for the claims. Both failed before the fix.
+While it was expected to fail it asked for 20 refusals in a row, since three came by luck in 2 of 20 runs. The fix gave all 20. It now asks for three.

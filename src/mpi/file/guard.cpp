@@ -120,6 +120,10 @@ bool set_lock_or_throw(const Storage& storage, int type, ByteSpan bytes) {
   return false;
 }
 
+Guard::Attempt behind(const struct flock& lock) {
+  return {Guard::Outcome::kBehindProgram, lock.l_pid, lock.l_start, lock.l_len};
+}
+
 // Locks all of the bytes that `need` does not leave out. If it fails, it may have locked some.
 Guard::Attempt set_lock_around(const Storage& storage, int type, ByteSpan bytes, Guard::Need need,
                                Unnamed unnamed, ContextId passed_team) {
@@ -135,9 +139,7 @@ Guard::Attempt set_lock_around(const Storage& storage, int type, ByteSpan bytes,
     if (unnamed == Unnamed::kMayBeLibrarys && is_librarys(lock) &&
         !is_parked_by(passed_team, fd, *lock))
       return {kBusy};
-    if (need == Guard::Need::kAlways && !is_own_to_write(fd, *lock, part)) {
-      return {kBehindProgram, lock->l_pid, lock->l_start, lock->l_len};
-    }
+    if (need == Guard::Need::kAlways && !is_own_to_write(fd, *lock, part)) return behind(*lock);
     const ByteSpan left_out = overlap(*lock, part);
     outcome = kLockedAround;
     rest.push_back({part.begin, left_out.begin});
@@ -283,6 +285,15 @@ void Guard::count_wait(Time length) {
   if (std::exchange(yields_in_vain_, false)) unused_ += length;
 }
 
+// An attempt that met another waiter, or yielded to one, has not seen the program's lock.
+void Guard::note_obstacle(Attempt attempt) {
+  if (attempt.outcome == Outcome::kBusy && need_ == Need::kAlways) {
+    const auto lock = obstacle(storage_.fd(), type_, bytes_);
+    if (lock && (is_plainly_programs(*lock) || behind(*lock) == last_)) attempt = behind(*lock);
+  }
+  if (std::exchange(last_, attempt) != attempt) same_since_ = waited_;
+}
+
 void Guard::drop_claim() {
   if (std::exchange(has_claim_, false)) set_lock(storage_.fd(), F_UNLCK, claim_on(bytes_));
 }
@@ -300,6 +311,7 @@ bool Guard::step(bool may_block) {
       is_claimed(fd, type_, bytes_)) {
     const bool stuck = waited_ >= kClaimAfter && stopped_holder(storage_, Patience::kBounded);
     yields_in_vain_ = stuck || !conflicts(fd, F_WRLCK, bytes_);
+    note_obstacle({});
     return false;
   }
   if (!among_threads_.try_lock()) {
@@ -315,7 +327,7 @@ bool Guard::step(bool may_block) {
     return true;
   }
   release();
-  if (std::exchange(last_, attempt) != attempt) same_since_ = waited_;
+  note_obstacle(attempt);
   if (attempt.outcome != Outcome::kBehindProgram) {
     if (overdue) refuse_stopped_holder(storage_);
   } else if (waited_ - same_since_ >= timing::kPauseLimit) {

@@ -48,6 +48,7 @@ class Guard {
   bool step(bool may_block);
   Attempt try_lock(ContextId passed_team);
   void count_wait(Time length);
+  void note_obstacle(Attempt attempt);
   void drop_claim();
 
   Storage& storage_;

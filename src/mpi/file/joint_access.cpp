@@ -35,7 +35,11 @@ struct CommonFacts {
 
   // Nothing says which rank's lock on a window guards which bytes, so each guards all.
   bool needs_turns() const { return writers > 0 && (is_confirmed(most) || locks_late); }
-  bool has_guests() const { return least == Hold::kNone && most != Hold::kNone; }
+  // Whether a rank may have come before the grant of a lock that it relies on. One that has a lock
+  // may rely on another's too. If it writes, the turns make it wait.
+  bool has_guests(int ranks) const {
+    return most != Hold::kNone && ranks > 1 && (least == Hold::kNone || writers == 0);
+  }
 
   bool favours_merging(int ranks) const {
     if (!hints.merges || unmerged || !survey.ascends || active < 2) return false;
@@ -193,7 +197,7 @@ Routine JointAccess::transfer(Exchange& exchange) {
   CommonFacts all = own_outlook();
   all.refused = !first_error_.good();
   co_await share(exchange, all);
-  if ((may_wait_ || all.writers == 0) && !all.refused && all.has_guests()) {
+  if ((may_wait_ || all.writers == 0) && !all.refused && all.has_guests(ranks)) {
     if (may_wait_) {
       first_error_.attempt([&] { await_earlier_holders(); });
     } else {

@@ -143,9 +143,15 @@ void refuse_untouched(Comm& comm, const Storage& storage, bool in_doubt) {
   });
 }
 
-bool at_any_rank(Comm& comm, bool holds) {
-  return collective::allreduce_value(comm, holds, std::logical_or());
-}
+// What all ranks know before rank 0 makes any file.
+struct Outset {
+  Outset operator|(const Outset& other) const {
+    return {token | other.token, std::max(hold, other.hold)};
+  }
+
+  std::uint64_t token = 0;  // rank 0's
+  Hold hold = Hold::kNone;  // the highest of any rank
+};
 
 // Rank 0 goes first, so that it alone creates the file.
 void open_everywhere(File& file, MPI_Info info) {
@@ -170,7 +176,10 @@ void open_everywhere(File& file, MPI_Info info) {
     await_name(path_of(file.name), patience_of(comm));
   });
   if (comm.rank() == 0) std::ignore = getrandom(&first.token, sizeof first.token, 0);
-  if (at_any_rank(comm, is_confirmed(window_hold()))) {
+  const Outset outset =
+      collective::allreduce_value(comm, Outset{first.token, window_hold()}, std::bit_or());
+  if (comm.rank() != 0) file.shared_pointer.expect(path_of(file.name), outset.token);
+  if (is_confirmed(outset.hold)) {
     change_in_turns(
         comm, creates, [&] { return lock_for_creation(path_of(file.name), patience_of(comm)); },
         [&] { open(~0); });
@@ -178,7 +187,10 @@ void open_everywhere(File& file, MPI_Info info) {
   if (comm.rank() == 0) {
     first.first_error.attempt([&] {
       if (!file.storage) open(~0);
-      if ((file.mode & MPI_MODE_APPEND) != 0) first.pointer = file.size();
+      if ((file.mode & MPI_MODE_APPEND) != 0) {
+        if (outset.hold != Hold::kNone) await_writers(*file.storage, {0, Walk::kBeyond});
+        first.pointer = file.size_now();
+      }
       if (comm.size() == 1) return;
       first.has_pointer_file = pointer_file.has_value();
       first.has_beacon = beacon.emplace(*file.storage, first.token).lit();

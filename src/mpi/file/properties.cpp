@@ -85,8 +85,11 @@ void File_get_position(MPI_File fh, MPI_Offset* offset) {
 }
 
 void File_seek_shared(MPI_File fh, MPI_Offset offset, int whence) {
-  File& file = files.get(fh);
+  File& file = begin_call(fh);
   require_same(*file.comm, offset, "offsets");
+  together(*file.comm, [&] {
+    if (whence == MPI_SEEK_END) file.await_earlier_holders();  // any rank may hold the lock for all
+  });
   together(*file.comm, [&] {
     if (file.comm->rank() != 0) return;
     const MPI_Offset current = file.shared_pointer.get();

@@ -28,14 +28,15 @@ void make_room_for(int files) {
 }
 
 // Ranks that came by different links agree on the first. The second may be the only one writable.
-std::vector<fs::path> folders_for(const Storage& file) {
-  std::vector<fs::path> folders;
+std::vector<fs::path> paths_beside(const fs::path& file, bool is_regular, std::uint64_t token) {
+  const std::string name = formatted(".pointer-{:x}", token);
+  std::vector<fs::path> paths;
   std::error_code error;
-  const fs::path real = fs::canonical(file.path(), error);
-  if (file.is_regular() && !error) folders.push_back(real.parent_path());
-  const fs::path named = fs::path(file.path()).parent_path();
-  if (fs::is_symlink(file.path(), error) && named != "/dev") folders.push_back(named);
-  return folders;
+  const fs::path real = fs::canonical(file, error);
+  if (is_regular && !error) paths.push_back(real.parent_path() / name);
+  const fs::path named = file.parent_path();
+  if (fs::is_symlink(file, error) && named != "/dev") paths.push_back(named / name);
+  return paths;
 }
 
 }  // namespace
@@ -48,10 +49,9 @@ void SharedPointer::open(const Storage& beside, std::uint64_t token, int flags, 
   first_slot_at_ = ranks;
   make_room_for(++hidden_files);
   Error cause(MPI_ERR_IO, "{} is not a regular file in a folder", beside.path());
-  for (const fs::path& folder : folders_for(beside)) {
+  for (const fs::path& path : paths_beside(beside.path(), beside.is_regular(), token)) {
     try {
-      storage_.emplace(folder / formatted(".pointer-{:x}", token), O_RDWR | flags, 0600,
-                       beside.patience());
+      storage_.emplace(path, O_RDWR | flags, 0600, beside.patience());
       return;
     } catch (const Error& error) {
       cause = error;
@@ -68,7 +68,12 @@ bool SharedPointer::is_beside(const Storage& file) const {
 }
 
 void SharedPointer::remove_name() const {
-  if (storage_) unlink(storage_->path().c_str());
+  if (storage_) {
+    unlink(storage_->path().c_str());
+  } else if (expected_) {
+    const auto& [beside, token] = *expected_;
+    for (const fs::path& path : paths_beside(beside, true, token)) unlink(path.c_str());
+  }
 }
 
 // Returns where it was. A slot that was never written reads as zero.

@@ -18,6 +18,8 @@ class SharedPointer {
   // A rank that is alone needs no hidden file, and does not call this.
   // The file begins with a byte for each of the ranks, which revoked_close.hpp uses.
   void open(const Storage& beside, std::uint64_t token, int flags, int ranks);
+  // Lets remove_name() find the file although the first rank dies before this one can open it.
+  void expect(std::string beside, std::uint64_t token) { expected_ = {std::move(beside), token}; }
   void remove_name() const;
   std::optional<Storage>& file() { return storage_; }
   bool is_missing() const { return failure_ && failure_->error_class() == MPI_ERR_NO_SUCH_FILE; }
@@ -42,6 +44,7 @@ class SharedPointer {
   MPI_Offset update(Change change);
 
   std::optional<Storage> storage_;
+  std::optional<std::pair<std::string, std::uint64_t>> expected_;
   std::optional<Error> failure_;
   std::int64_t first_slot_at_ = 0;
   std::int64_t slots_ = 0;

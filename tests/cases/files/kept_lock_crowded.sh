@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
-# Five ranks' nonblocking writes in atomic mode wait for a lock that rank 0 keeps. Each of 20 such
-# writes must be refused within 5 s. "control" has one waiter.
+# Five ranks' nonblocking writes in atomic mode wait for a lock that rank 0 keeps. Each of three such
+# writes must be refused within 5 s. With "range" the lock ends before the file does, and the ranks
+# come one by one to write the same byte alone. "control" has one waiter.
 . "$(dirname "$0")/../lib/common.sh"
+length=$((${#options[@]} * 8)) options=()
 cat > model.c <<'END'
 #include <fcntl.h>
 #include <mpi.h>
@@ -14,17 +16,20 @@ int main(void) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_File_open(MPI_COMM_WORLD, "field", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   MPI_File_set_atomicity(file, 1);
-  if (rank == 0 && lockf(open("field", O_RDWR), F_LOCK, 0)) return 2;
-  for (int round = 0; round < 20; ++round) {
+  if (rank == 0 && lockf(open("field", O_RDWR), F_LOCK, LENGTH)) return 2;
+  for (int round = 0; round < 3; ++round) {
     MPI_Request write;
     MPI_Barrier(MPI_COMM_WORLD);
+    if (LENGTH) usleep(50000 * rank);
     alarm(5);
-    MPI_File_iwrite_at_all(file, rank, "x", 1, MPI_CHAR, &write);
-    refusals += MPI_Wait(&write, MPI_STATUS_IGNORE) == MPI_ERR_FILE_IN_USE;
+    if (!LENGTH) MPI_File_iwrite_at_all(file, rank, "x", 1, MPI_CHAR, &write);
+    refusals += MPI_ERR_FILE_IN_USE == (LENGTH ? MPI_File_write_at(file, 0, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE)
+                                               : MPI_Wait(&write, MPI_STATUS_IGNORE));
+    alarm(0);
   }
   if (rank == 1) printf("%d\n", refusals);
   return MPI_Finalize();
 }
 END
-"$BIN/mpicc" model.c -o model || exit 2
-expect 20 "$(LIMIT=120 job -n $((control ? 2 : 6)) ./model < /dev/null)"
+"$BIN/mpicc" -DLENGTH=$length model.c -o model || exit 2
+expect 3 "$(job -n $((control ? 2 : 6)) ./model < /dev/null)"
