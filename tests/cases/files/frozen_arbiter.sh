@@ -21,12 +21,12 @@ int main(void) {
   if (rank == 1) MPI_Win_lock_all(0, win);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 1) {
-    await("written");
+    fclose(fopen("met", "w")), await("written");
     MPI_File_write_at(file, 0, "1", 1, MPI_CHAR, MPI_STATUS_IGNORE);
     fclose(fopen("tried", "w"));
     MPI_Win_unlock_all(win);
   } else if (rank == 2) {
-    puts("ready"), fflush(stdout), await("frozen");
+    await("met"), puts("ready"), fflush(stdout), await("frozen");
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 3, 0, win);
     MPIX_Win_reclaim_count(win, 3, &reports);
     MPI_File_write_at(file, 0, "2", 1, MPI_CHAR, MPI_STATUS_IGNORE);

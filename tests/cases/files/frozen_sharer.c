@@ -22,6 +22,9 @@ int main(int argc, char** argv) {
   MPI_File_open(MPI_COMM_SELF, "record", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   if (rank == 1) MPI_Win_lock(MPI_LOCK_SHARED, 2, 0, win), MPI_Win_flush(2, win);
   MPI_Barrier(MPI_COMM_WORLD);
+  if (rank != 1) MPI_Send(0, 0, MPI_INT, 1, 1, MPI_COMM_WORLD);
+  for (int others = 0; rank == 1 && others < 2; ++others)  // or its freeze holds up the barrier
+    MPI_Recv(0, 0, MPI_INT, MPI_ANY_SOURCE, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   if (rank == 0) {
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2, 0, win);
     MPIX_Win_reclaim_count(win, 2, &reports);

@@ -1,17 +1,25 @@
 // mpiexec -n 3. In atomic mode rank 2 is stopped for 10 s inside a read, and rank 1 waits to write.
 // Rank 0's reads conflict with no lock that is held, yet each takes 3 s. `control` has no writer.
-#include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
+
+#include "stop_in_write.h"
+
+static volatile int stop_in_next_read;
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+ssize_t pread(int file, void* bytes, size_t count, off_t offset) {
+  if (stop_in_next_read) stop_in_next_read = 0, raise(SIGSTOP);
+  return syscall(SYS_pread64, file, bytes, count, offset);
+}
 
 int main(int argc, char** argv) {
   const int control = argc > 1 && !strcmp(argv[1], "control");
   int me, sleeper = getpid(), ok = 1;
-  char name[64], *data = calloc(1, 256 << 20);
+  char name[64], data[4096] = {0};
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &me);
   MPI_Bcast(&sleeper, 1, MPI_INT, 2, MPI_COMM_WORLD);
@@ -19,21 +27,16 @@ int main(int argc, char** argv) {
   MPI_File file;
   MPI_File_open(MPI_COMM_WORLD, name, MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE,
                 MPI_INFO_NULL, &file);
-  MPI_File_set_size(file, 256 << 20);
+  MPI_File_set_size(file, sizeof data);
   MPI_File_set_atomicity(file, 1);
-  if (me == 2) MPI_File_read_at(file, 0, data, 256 << 20, MPI_BYTE, MPI_STATUS_IGNORE);
+  stop_in_next_read = me == 2;
+  if (me == 2) MPI_File_read_at(file, 0, data, sizeof data, MPI_BYTE, MPI_STATUS_IGNORE);
   if (me == 1) {
     MPI_Recv(0, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     if (!control) MPI_File_write_at(file, 0, data, 4, MPI_BYTE, MPI_STATUS_IGNORE);
   }
   if (me == 0) {
-    struct flock lock;
-    const int fd = open(name, O_RDONLY);
-    do {
-      lock = (struct flock){.l_type = F_WRLCK, .l_len = 1};
-      fcntl(fd, F_GETLK, &lock);
-    } while (lock.l_type == F_UNLCK);
-    kill(sleeper, SIGSTOP);
+    while (!is_stopped(sleeper)) usleep(1000);
     MPI_Send(0, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
     usleep(200000);
     long reads = 0;

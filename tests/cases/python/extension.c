@@ -5,7 +5,7 @@
 #include <unistd.h>
 
 static pthread_mutex_t state = PTHREAD_MUTEX_INITIALIZER;
-static atomic_int stepping, asked;
+static atomic_int stepping, asked, exchanged;
 
 void fetch(MPI_Win win, int count) {
   static double cells[1000];
@@ -18,9 +18,11 @@ void exchange(int count) {
     MPI_Irecv(&got, 1, MPI_INT, 0, 0, MPI_COMM_SELF, &request);
     MPI_Send(&i, 1, MPI_INT, 0, 0, MPI_COMM_SELF);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
-    usleep(20);
+    ++exchanged;
   }
 }
+
+int count_exchanges(void) { return exchanged; }
 
 void step(void) {
   pthread_mutex_lock(&state);
