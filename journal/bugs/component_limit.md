@@ -4,4 +4,6 @@
 
 **Cause.** At the first component's limit, Slurm signals the whole batch step. An `srun` of another component answers `SIGTERM` by killing its step. Plain `srun` does the same.
 
-**Fix.** None was tried. It is listed as a limit of Slurm's, and has no test.
+**Fix.** None was tried. It is listed as a limit of Slurm's.
+
+**Test.** `slurm/component_limit` is expected to fail. It holds with `control`, in which both components reach their limit.
