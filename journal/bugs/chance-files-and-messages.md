@@ -8,7 +8,7 @@ A model read the cases of these folders, compared their times in five runs of th
 | `files/frozen_sharer` | Took 31 s and not 4 in 2 of 5 runs of the suite, and then tested nothing | A rank froze its machine just after a barrier, whose last message its engine still had. The others waited there until it was expelled | It freezes once they have said that they are past the barrier |
 | `files/frozen_arbiter` | By reading | The cut could come while the holder was still in the barrier, and never heals | It comes once the holder has left that |
 | `files/readers_behind_claim` | By reading | One rank had to see another's lock during a read of 256 MiB, and would look for ever if it missed that | The reader stops itself in its system call |
-| `python/python_extension` | By reading | It had 1.5 s of wall time | With `busy` the main thread now never gives up the GIL, so a call that needs it hangs, as with `mutex`. With `gets` the 1.5 s are the calls' CPU time |
+| `python/python_extension` | By reading | It had 1.5 s of wall time | With `busy` the main thread now never gives up the GIL, so a call that needs it hangs, as with `mutex`. With `gets` the 1.5 s are the calls' CPU time. All three fail under a profiler, behind which the library still searches |
 
 Two tests have two lengths, and need no change.
 `files/cut_sharer` takes 31 s if an idle host misses the end of the one that was cut off, but its verdict is given before that.
