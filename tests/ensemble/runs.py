@@ -29,6 +29,6 @@ class Runs:
         result = job.wait()
         summary = json.loads((self.folder / "out/summary.json").read_text())
         alone = [*self.model, "--members", summary["members"], "--check", 0]
-        serial = self.mpi.run(self.program, *alone, ranks=1).stdout
+        serial = self.mpi.run(self.program, *alone, ranks=1, timeout=180).stdout
         assert summary["answer"] == re.search(r"Answer +(\w+)", serial)[1], str(result)
         return summary | {"output": result.output}

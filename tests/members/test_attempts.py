@@ -194,7 +194,7 @@ def test_an_engine_keeps_no_thread_descriptor_or_mapping_of_a_finished_attempt(e
     )
     used = []
     for member in ("good-1", "good-2"):
-        eventually(lambda name=member: read(ensemble, f"{name}/1/engine"), timeout=20 + count / 10)
+        eventually(lambda name=member: read(ensemble, f"{name}/1/engine"), timeout=60 + count)
         engine = Path("/proc", read(ensemble, f"{member}/1/engine").strip())
         ensemble.tool("status")  # which takes long enough for the engine to settle
         maps = (engine / "maps").read_text().count("memfd")

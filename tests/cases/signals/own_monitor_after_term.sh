@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One agent alone gets SIGTERM, and the job finishes by itself in the 5 s that this leaves. The script ends its own monitor, which
 # takes a moment to tidy up. Nothing is lost, so the status must be 0. The control sends no signal.
-. "$(dirname "$0")/../lib/common.sh"
+. "$(dirname "$0")/../lib/common.sh"; . "$HERE/pending.inc"
 cat > wrapper <<'END'
 #!/bin/bash
 engine=$PPID
@@ -15,6 +15,6 @@ job -n 2 --machines 2 ./wrapper < /dev/null &
 until [[ -e up0 && -e up1 && -s agent1 ]]; do sleep 0.05; done
 read -r agent < agent1
 [[ $control ]] || kill "$agent"
-while ((0x$(awk '/^ShdPnd/ {print $2}' "/proc/$agent/status") >> 14 & 1)); do sleep 0.01; done  # until it has taken the signal
+await_sigterm_taken "$agent"
 touch go; wait $!
 expect 0 $?

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A machine's processes all get SIGTERM. Its rank's script then exits with 0, and its background step
 # gives up only after the engine has ended. The step was cut short, so the status must not be 0.
-. "$(dirname "$0")/../lib/common.sh"
+. "$(dirname "$0")/../lib/common.sh"; . "$HERE/pending.inc"
 cat > wrapper <<'END'
 #!/bin/bash
 [[ $TIDELOCK_RANK == 1 ]] || exit 0
@@ -19,7 +19,7 @@ job -n 2 --machines 2 ./wrapper < /dev/null &
 until [[ -s started ]]; do sleep 0.05; done
 read -r agent engine script step < started
 kill "$agent"
-while ((0x$(awk '/^ShdPnd/ {print $2}' "/proc/$agent/status") >> 14 & 1)); do sleep 0.01; done  # until it has taken the signal
+await_sigterm_taken "$agent"
 kill "$step" "$engine" "$script"
 wait $!
 status=$?
