@@ -156,6 +156,22 @@ def test_a_filter_may_finish_when_nothing_else_may_linger(ensemble: Ensemble) ->
     assert read(ensemble, "0/done/sorted") == "a\nb\n"
 
 
+@pytest.mark.parametrize("tool", ["ensemble", "mpiexec"])
+def test_a_filter_may_close_its_input_as_soon_as_its_monitor_is_killed(
+    ensemble: Ensemble, tool: str
+) -> None:
+    """It is the last in a long list of leftovers, and its monitor is the first."""
+    script = f"""cd {ensemble.home}; mkfifo pipe; sleep 600 > pipe &
+    for _ in $(seq 40); do sleep 600 & done
+    sh -c ': > reading; read line; exec < /dev/null; sleep 0.1; echo whole > result' < pipe &
+    until [ -e reading ]; do sleep 0.02; done"""
+    if tool == "ensemble":
+        ensemble.run(ONE, "--linger", "0", command=shell(script))
+    else:
+        ensemble.mpi.spawn(ensemble.mpi.mpiexec, "--linger", 0, *shell(script)).wait()
+    assert (ensemble.home / "result").read_text() == "whole\n"
+
+
 def test_a_failure_after_a_warning_keeps_its_reason(ensemble: Ensemble) -> None:
     run = ensemble.start(ONE, command=shell(f"trap 'exit 3' USR1; {WAIT}"))
     await_pid(ensemble)

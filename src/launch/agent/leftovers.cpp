@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <iterator>
 
 #include "launch/system/process.hpp"
 #include "launch/system/process_state.hpp"
@@ -27,8 +28,9 @@ bool Leftovers::any() { return !mortal_children().empty() || has_unlisted_childr
 
 bool Leftovers::kill_all_but_readers() {
   const std::vector<pid_t> children = mortal_children();
+  // Before any kill, on which a reader may close its input.
+  std::ranges::copy_if(children, std::inserter(readers_, readers_.end()), reads_a_pipe);
   for (const pid_t child : children) {
-    if (reads_a_pipe(child)) readers_.insert(child);
     if (!readers_.contains(child)) end(child);
   }
   return !children.empty();

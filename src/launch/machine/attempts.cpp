@@ -2,8 +2,10 @@
 
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <iterator>
 
 #include "base/format.hpp"
 #include "base/local_socket.hpp"
@@ -60,13 +62,13 @@ void require_programs(const AttemptSpec& spec, const std::string& command) {
 // name of one that was killed.
 std::optional<std::string> end_strays(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
   std::optional<std::string> name;
-  std::set<pid_t> readers;  // one may close its input before it writes
+  std::set<pid_t> readers;  // found before any kill, on which one may close its input
   for (RunningClock clock(read_clock, 1s); !is_killed && clock.running() < kTimeForFilters;
        clock.advance()) {
     const std::vector<pid_t> strays = marked_children(spec.marks(true));
     if (strays.empty()) break;
+    std::ranges::copy_if(strays, std::inserter(readers, readers.end()), reads_a_pipe);
     for (const pid_t stray : strays) {
-      if (reads_a_pipe(stray)) readers.insert(stray);
       if (readers.contains(stray)) continue;
       if (!name) name = program_name_of(stray);
       kill(stray, SIGKILL);
