@@ -12,7 +12,7 @@ A `SIGTERM` from while its ranks still ran does not count. At first it did, and 
 **Not chosen.** To fail the job for any death by a signal would fail a script that kills its monitor as it ends, whenever the monitor is slow to die. To fail it for any signal would blame a leftover that ignores a warning.
 
 **Cost, and what is left.** A job ends 250 ms later if a leftover dies of a signal that only it got.
-Leftovers that die while other ranks still run are not judged, since a monitor that died long before its script is adopted then too.
+Leftovers that die while other ranks still run are not judged, since a monitor that died long before its script is adopted then too. `signals/leftover_dies_early` shows that, and is expected to fail.
 
 **Open.** A later tester (a model) showed the other side of that rule: a step that a scheduler's `SIGTERM` cuts short while its rank still runs leaves the status at 0. The agent sees the same in both cases: its own `SIGTERM`, and later a leftover that exits with 143. `signals/term_before_rank_ends` is expected to fail.
 

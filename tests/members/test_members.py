@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from harness.launcher import ROOT
+
 SAMPLE = Path(__file__).parent / "sample-1"
 SHOW = 'echo "$TIDELOCK_ATTEMPT ${TIDELOCK_CAUSE-none} ${TIDELOCK_PREVIOUS-none}" >> ../seen'
 
@@ -100,6 +102,23 @@ def test_an_attempt_is_told_the_cause_and_the_last_that_was_prepared(ensemble, r
         f"4 prepare {member}/2",
         f"5 check {member}/4",
     ]
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_the_manuals_prepare_command_brings_the_whole_restart_files(ensemble, is_linked):
+    manual = (ROOT / "docs/unchanged-models.md").read_text()
+    [sample] = re.findall(r"```sh\n(#!/bin/sh\nset -e\n[^`]*)```", manual)
+    (ensemble.home / "sample").write_text(sample.replace("/data/inputs", str(ensemble.home)))
+    (ensemble.home / "0.nml").write_text("input\n")
+    link = f"own=$PWD; cd $(mktemp -dp {ensemble.home}); rm -r $own; ln -s $PWD $own; "
+    model = """case $TIDELOCK_ATTEMPT in
+    1) kill -9 $$;;
+    2) echo whole | gzip > restart.1.gz; head -c 15 restart.1.gz > restart.2.gz; kill -9 $$;;
+    esac; cat input.nml; gzip -dc restart.*.gz"""
+    prepare = f"{link * is_linked}sh {ensemble.home}/sample"
+    ensemble.run("--members 1 -n 1", "--prepare", prepare, command=script(model))
+    assert ensemble.done() == {"0": 3}
+    assert (ensemble.state / "0/done/stdout").read_text() == "input\nwhole\n"
 
 
 def test_a_terminal_shows_progress(ensemble):
