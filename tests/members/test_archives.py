@@ -80,6 +80,29 @@ def test_an_archived_member_stays_done(ensemble: Ensemble, left: str, runs: int)
     assert causes(ensemble) == {"0": [None]} and not ensemble.done()
 
 
+def test_a_note_in_a_members_place_does_not_hold_up_the_next_leader(ensemble: Ensemble) -> None:
+    ensemble.hold.touch()
+    model = shell(f"[ $TIDELOCK_MEMBER = 0 ] || exec {ensemble.model}")
+    run = ensemble.start("--members 4 -n 1 --machines 3 --slots 1", command=model)
+    eventually(lambda: (ensemble.state / "0/done").is_symlink())
+    ensemble.await_running("1/1", "2/1", "3/1")
+    (ensemble.state / "0").rename(ensemble.home / "archive")
+    (ensemble.state / "0").write_text("on tape")
+    ensemble.tool("fault", "kill", "--machine", "0")
+    run.wait_for("crashed")
+    ensemble.hold.unlink()
+    ensemble.end(run, 0)
+    assert ensemble.done().keys() == set("123") and causes(ensemble)["0"] == [None]
+
+
+def test_an_attempt_that_was_renamed_to_a_number_makes_no_other_folders(ensemble: Ensemble) -> None:
+    model = shell("[ $TIDELOCK_ATTEMPT != 1 ]")
+    ensemble.run(ONE, command=model, status=1)
+    (ensemble.state / "0/1").rename(ensemble.state / "0/2027")
+    ensemble.run(ONE, "--retry-failed", command=model)
+    assert ensemble.attempts() == {"0": 2}
+
+
 def test_a_remnant_of_one_member_runs_no_other_again(ensemble: Ensemble) -> None:
     ensemble.run(TWO, **MODEL)
     for member in "01":

@@ -107,8 +107,8 @@ bool has_finished_mark(const Strings& names, std::uint32_t number) {
 }
 
 // Archiving may have put anything in the place of a done member's folder.
-Strings left_of(FileTree& files, const ensemble::Member& member, bool must_be_read) try {
-  return files.list(member.name);
+Strings left_of(FileTree& files, const std::string& member, bool must_be_read = true) try {
+  return files.list(member);
 } catch (const FileError& error) {
   if (must_be_read && error.code() != ENOTDIR) throw;
   return {};
@@ -133,7 +133,7 @@ enum class Remains : std::uint8_t {
 };
 
 Remains remains_of(FileTree& files, ensemble::Member& member, bool needs_proof) {
-  const Strings names = left_of(files, member, needs_proof);
+  const Strings names = left_of(files, member.name, needs_proof);
   member.marked = has_finished_mark(names, member.last_number());
   if (member.marked || std::ranges::count(names, "done") > 0) return Remains::kItsEnd;
   const std::uint32_t prepared = *prepared_before(UINT32_MAX, names, 0).begin();
@@ -347,12 +347,13 @@ void StateFolder::make_attempt(const std::string& member, std::uint32_t number,
   publish(attempt_folder(member, number), [&](const std::string& draft) {
     files_.make_folder(draft);
     files_.make_folder(member);
-    // Those before it may have been cut short before they had their folders.
+    // Those since the last that has a folder may have been cut short before they had theirs.
     const Strings names = files_.list(member);
-    for (auto each = *prepared_before(number, names, made).begin() + 1; each < number; ++each) {
-      if (std::ranges::count(names, std::to_string(each)) == 0)
-        files_.make_folder(attempt_folder(member, each));
+    std::uint32_t last = *prepared_before(number, names, made).begin();
+    for (const std::string& name : names) {
+      if (const auto each = number_after("", name); each < number) last = std::max(last, each);
     }
+    while (++last < number) files_.make_folder(attempt_folder(member, last));
   });
 }
 
@@ -404,7 +405,7 @@ std::vector<MemberAttempt> StateFolder::lacking(const History& known) {
 // The user may have moved a member's folder away. Whoever made a link may not have synced it.
 bool StateFolder::lacks_link(const std::string& member, const ensemble::Attempt& attempt) {
   if (attempt.ending != Ending::kDone) return false;
-  const Strings names = files_.list(member);
+  const Strings names = left_of(files_, member);
   if (std::ranges::count(names, "done") == 0)
     return std::ranges::count(names, std::to_string(attempt.number)) > 0;
   files_.sync(member);
@@ -443,7 +444,7 @@ void StateFolder::record(const std::vector<MemberAttempt>& attempts) {
       mark(member, finished_mark(member, attempt.number));
       done.push_back({member, attempt});
     } else {
-      const Strings names = files_.list(member);
+      const Strings names = left_of(files_, member);
       if (std::ranges::count(names, "done") > 0) continue;
       // Its check has moved the attempt away, or the whole member.
       if (shows_attempts(names)) mark(member, finished_mark(member, attempt.number));
