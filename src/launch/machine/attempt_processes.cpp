@@ -53,11 +53,7 @@ bool set_apart(ProcessMark mark, const Lifelines& lifelines) {
   return setrlimit(kMarkedLimit, &limit) == 0;
 }
 
-std::optional<ProcessMark> mark_of(pid_t pid) {
-  rlimit limit{};
-  if (prlimit(pid, kMarkedLimit, nullptr, &limit) != 0) return std::nullopt;
-  return limit.rlim_max;
-}
+std::optional<ProcessMark> mark_of(pid_t pid) { return hard_limit_of(pid, kMarkedLimit); }
 
 // A list can lack a child only if another is reaped meanwhile, and then the next list differs.
 std::vector<pid_t> marked_children(const ProcessMarks& marks) {

@@ -77,6 +77,11 @@ std::vector<pid_t> processes_in(const Strings& folders) {
   return found;
 }
 
+// Reading all of /proc is slow on a crowded host, but some kernels keep no lists.
+std::vector<pid_t> search_for_children() {
+  return processes_in(children_by_parent()[proc_folder(getpid())]);
+}
+
 }  // namespace
 
 bool has_children() {
@@ -86,21 +91,22 @@ bool has_children() {
 
 std::vector<pid_t> own_children() {
   std::vector<pid_t> children;
+  bool has_lists = false;
   for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
     const Fd list(open((thread.path() / "children").c_str(), O_RDONLY | O_CLOEXEC));
     if (!list && (errno == ENOENT || errno == ESRCH)) continue;  // the thread has ended
+    has_lists = true;
     const std::string text = read_to_end(checked(list.get(), "cannot list processes"));
     for (const std::string& child : split(text, " ")) children.push_back(id_in("/proc/" + child));
   }
   std::erase(children, 0);
-  return children;
+  return has_lists ? children : search_for_children();
 }
 
-// Reading all of /proc is slow on a crowded host, but some kernels keep no lists.
 std::vector<pid_t> list_children() try {
   if (!has_children()) return {};
   if (std::vector<pid_t> listed = own_children(); !listed.empty()) return listed;
-  return processes_in(children_by_parent()[proc_folder(getpid())]);
+  return search_for_children();
 } catch (const std::system_error&) {
   return {};
 }

@@ -33,7 +33,7 @@ std::string output_of(const Strings& command);
 void reap_children(const std::function<void(pid_t, int wait_status)>& handler,
                    const std::function<void(pid_t)>& before = {});
 bool has_children();
-// From the kernel's own lists, if it keeps any. Throws if they cannot be opened.
+// From the kernel's own lists, or else from all of /proc. Throws if they cannot be opened.
 std::vector<pid_t> own_children();
 // Empty too if this process can open no more files.
 std::vector<pid_t> list_children();

@@ -151,6 +151,18 @@ bool runs_own_program(pid_t pid) {
   return std::filesystem::equivalent(proc_folder(pid) + "/exe", "/proc/self/exe", hidden);
 }
 
+std::optional<rlim_t> hard_limit_of(pid_t pid, decltype(RLIMIT_CPU) resource) {
+  if (rlimit limit{}; prlimit(pid, resource, nullptr, &limit) == 0) return limit.rlim_max;
+  if (errno == ESRCH) return std::nullopt;
+  // Under a heading, each resource has a line with its name, its soft limit and its hard limit.
+  constexpr std::size_t kHardColumn = 47;
+  const Strings lines = split(kernel_file(proc_folder(pid) + "/limits"), "\n");
+  const std::size_t row = static_cast<std::size_t>(resource) + 1;
+  if (row >= lines.size() || lines[row].size() <= kHardColumn) return std::nullopt;
+  const char* text = lines[row].c_str() + kHardColumn;
+  return *text == 'u' ? RLIM_INFINITY : std::strtoull(text, nullptr, 10);
+}
+
 std::optional<int> zombie_status(pid_t pid) {
   constexpr std::size_t kState = 3;  // fields as numbered in proc(5)
   constexpr std::size_t kExitCode = 52;

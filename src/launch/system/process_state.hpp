@@ -2,6 +2,7 @@
 // debugger's stop, a core dump or a freeze, and nothing at all of a wrapper script's child.
 #pragma once
 
+#include <sys/resource.h>
 #include <sys/types.h>
 
 #include <bitset>
@@ -33,6 +34,8 @@ std::vector<std::string> arguments_of(pid_t pid);
 std::string program_name_of(pid_t pid);
 // Whether it runs the same file as this process.
 bool runs_own_program(pid_t pid);
+// Also of a process with another user or group, or that has yet to be reaped.
+std::optional<rlim_t> hard_limit_of(pid_t pid, decltype(RLIMIT_CPU) resource);
 // The wait status of a process that has ended, until it is reaped.
 std::optional<int> zombie_status(pid_t pid);
 
