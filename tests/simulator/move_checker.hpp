@@ -29,7 +29,11 @@ class MoveChecker {
     MachineId suspect;
     protocol::AttemptCause cause;
     bool is_excused;
+    bool leaves_no_budget;
+    MachineId to_leave = 0;
   };
+
+  static MachineId to_leave(const std::vector<Failure>& failures);
 
   std::map<std::uint32_t, std::set<MachineId>> runs_on_;
   std::map<std::uint32_t, std::vector<Failure>> failures_;

@@ -49,7 +49,9 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
 
  private:
   ensemble::Date date() const override;
-  std::string machine_name(MachineId machine) const override { return plan_.hosts[machine].name; }
+  std::string machine_name(MachineId machine) const override {
+    return machine < plan_.hosts.size() ? plan_.hosts[machine].name : "";  // it is being added
+  }
   void record_all(const ensemble::History& history) override { recorder_->record_all(history); }
   void record(const ensemble::Member& member) override;
   bool has_recorded_all() const override { return recorder_->is_idle(); }

@@ -27,6 +27,14 @@ Ending ending_for(AttemptCause cause) {
   return std::ranges::find(kPairs, cause, &std::pair<AttemptCause, Ending>::first)->second;
 }
 
+// It may have one, or one more after each --retry-failed.
+const Attempt* excused_attempt(const Member& member) {
+  const auto found = std::ranges::find_if(member.attempts, [&](const Attempt& each) {
+    return each.excused && each.number > member.forgiven;
+  });
+  return found == member.attempts.end() ? nullptr : &*found;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(History history, bool leave_slow, Host& host)
@@ -73,22 +81,37 @@ void Scheduler::ended(AttemptId id, const AttemptResult& result) {
   if (result.prepared) member.prepared = id.number;
   const bool is_excused =
       member.is_at_limit(ending_for(result.cause), history_.runs.back().budgets) &&
-      suspicion_.may_be_machines_fault(id.member, result) &&
-      std::ranges::none_of(member.attempts, [&](const Attempt& each) {
-        return each.excused && each.number > member.forgiven;
-      });
-  suspicion_.ended(id.member, result, is_excused);
+      suspicion_.may_be_machines_fault(id.member, result) && excused_attempt(member) == nullptr;
   unrunnable_ = result.cause == AttemptCause::kUnrunnable ? result.reason : "";
   note(id.member, {.number = id.number,
                    .end = host_.date(),
                    .ending = ending_for(result.cause),
                    .reason = result.reason,
                    .excused = is_excused});
+  suspicion_.ended(id.member, result, is_excused,
+                   member.is_at_limit(ending_for(result.cause), history_.runs.back().budgets));
   time_used_ += member.attempts.back().end - member.attempts.back().start;
 }
 
 void Scheduler::set_leading(bool leading) {
   if (!std::exchange(is_leading_, leading) && leading) host_.record_all(history_);
+}
+
+// An excuse stays spent in later runs, so the member must still move. It may have begun to.
+void Scheduler::recall_excuse(std::uint32_t index, std::size_t machines) {
+  const Member& member = history_.members[index];
+  const Attempt* excused = excused_attempt(member);
+  if (excused == nullptr || excused->run == history_.runs.back().number) return;
+  const Attempt& moved = excused == &member.attempts.back() ? *excused : *std::next(excused);
+  Suspicion::Machines failed_on;
+  Suspicion::Machines left;
+  for (MachineId id = 0; id < machines; ++id) {
+    const std::string name = host_.machine_name(id);
+    if (std::ranges::count(excused->hosts, name) == 0) continue;
+    failed_on.insert(id);
+    if (std::ranges::count(moved.hosts, name) == 0) left.insert(id);
+  }
+  suspicion_.inherit(index, failed_on, left);
 }
 
 std::vector<AttemptStart> Scheduler::next(const std::vector<MachineOffer>& offers) {
@@ -103,6 +126,7 @@ std::vector<AttemptStart> Scheduler::next(const std::vector<MachineOffer>& offer
   const bool may_use_slow = !leave_slow_ || good_slots < history_.model.ranks;
   std::size_t passed_over = 0;
   for (const std::uint32_t index : waiting_) {
+    recall_excuse(index, offers.size());
     const auto unwanted = suspicion_.to_avoid(index);
     std::vector<SlotRun> slots =
         take_slots_avoiding(unwanted, left, history_.model.ranks, may_use_slow);

@@ -50,6 +50,7 @@ class Scheduler final : public AttemptScheduler {
  private:
   void note(std::uint32_t index, const Attempt& attempt);
   void file_member(std::uint32_t index);
+  void recall_excuse(std::uint32_t index, std::size_t machines);
 
   History history_;
   const bool leave_slow_;
