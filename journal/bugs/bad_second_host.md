@@ -12,4 +12,6 @@ Found by a tester (a model).
 
 **Test.** `test_a_member_leaves_the_machine_whose_rank_failed_first`.
 
-**Still open.** If only the check notices, nothing says which machine spoiled the results. To leave each out in turn would give every member that truly fails one more whole run for each of its machines, so that was not built. `ensemble/bad_second_host` is expected to fail.
+**Still open.** If only the check notices, nothing says which machine spoiled the results. With `--max-retries`, the member [leaves them in turn](stalling_host.md). Within one extra attempt no rule can do: on two of three machines, whichever it keeps may be the bad one. `ensemble/bad_second_host` is expected to fail.
+
+**Tried, and dropped.** A prototype excused each attempt until the member had left every machine once. That case and `ensemble/stalling_host` then held. But a member that fails everywhere ran 3, 9 and 17 times on 2, 8 and 16 machines, and not twice. The manual promises at most one attempt beyond the budgets.
