@@ -130,9 +130,9 @@ Routine JointAccess::once_free(Exchange& exchange, std::function<void()> action)
 }
 
 // Any rank may rely on another rank's lock on a window, and so waits to hear.
-void JointAccess::forbid_waiting() {
+void JointAccess::forbid_waiting(bool is_tied) {
   may_wait_ = false;
-  locks_late_ = access_ && access_->takes_locks();
+  locks_late_ = access_ && (is_tied || access_->takes_locks());
 }
 
 void JointAccess::finish_before_unlock() {
@@ -156,7 +156,7 @@ void JointAccess::finish_before_unlock() {
 std::optional<Rank> JointAccess::write_out_of_turn() {
   if (!is_unwritten()) return std::nullopt;
   const Guard guard(access_->storage, Survey::of(access_->walk).span, Guard::Use::kWrite,
-                    access_->need, file_->comm->context);
+                    std::max(access_->need, Guard::Need::kIfPossible), file_->comm->context);
   refuse_if_replaced();
   const Group& group = *file_->comm->group;
   OthersLocks others(group);
@@ -209,7 +209,7 @@ Routine JointAccess::transfer(Exchange& exchange) {
     all.refused = !first_error_.good();
     co_await share(exchange, all);
   }
-  WriteTurns turns(exchange, *access_, first_error_, hold_, all.most, may_wait_);
+  WriteTurns turns(exchange, *access_, first_error_, unlock_error_, hold_, all.most, may_wait_);
   if (!all.refused && all.writers % ranks != 0) {
     first_error_.note(Error(MPI_ERR_NOT_SAME, "some ranks read while others write"));
   } else if (!all.refused && all.favours_merging(ranks)) {

@@ -16,8 +16,9 @@ class JointAccess final : public rma::LockedWork {
   MPI_Offset etypes() const { return access_ ? access_->etypes() : -1; }  // negative if refused
   // `find` gives the offset, and may throw.
   void place(const std::function<MPI_Offset()>& find);
-  // For a nonblocking call, whose later steps may run while input is handled.
-  void forbid_waiting();
+  // For a nonblocking call, whose later steps may run while input is handled. One that is tied
+  // to a lock takes turns, so that the unlock can take its part away.
+  void forbid_waiting(bool is_tied);
   // An unlock may not wait for the other ranks' calls, since they may need that lock to get there.
   // So it writes this rank's part, if that has not had its turn.
   void finish_before_unlock() override;

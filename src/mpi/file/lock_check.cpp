@@ -138,14 +138,17 @@ bool has_window() {
   return found;
 }
 
-void tie_to_locks(const std::shared_ptr<rma::LockedWork>& work) {
+bool tie_to_locks(const std::shared_ptr<rma::LockedWork>& work) {
   rma::forget_ended_work();
+  const std::size_t before = rma::locked_work.size();
   rma::windows.for_each([&](MPI_Win /*handle*/, const rma::Window& window) {
     if (window.keeps_writers_out()) return rma::locked_work.push_back({&window, work});
-    each_lock(window, [&](const rma::Access& access, Hold hold) {
-      if (is_confirmed(hold)) rma::locked_work.push_back({&access, work});
+    if (window.phase != rma::Phase::kLocks) return;
+    each_lock(window, [&](const rma::Access& access, Hold /*hold*/) {
+      if (!access.epoch.is_leaving()) rma::locked_work.push_back({&access, work});
     });
   });
+  return rma::locked_work.size() > before;
 }
 
 struct Confirmation::Asked {

@@ -26,8 +26,9 @@ inline bool holds_window_lock() { return window_hold() != Hold::kNone; }
 // The same, on a window whose errors do not end the job.
 bool holds_lock_with_handler();
 bool has_window();
-// Has the unlock of any lock that would be confirmed now finish the work first.
-void tie_to_locks(const std::shared_ptr<rma::LockedWork>& work);
+// Has the unlock of any lock that may guard a file now finish the work first. Returns whether there
+// is one.
+bool tie_to_locks(const std::shared_ptr<rma::LockedWork>& work);
 bool ends_job(const ErrhandlerSlot& slot);
 
 // Throws if this rank is expelled, or may have lost a confirmed lock that it has not unlocked.

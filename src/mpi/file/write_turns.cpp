@@ -50,6 +50,7 @@ void WriteTurns::advance() {
 }
 
 Routine WriteTurns::meet(Meeting& meeting) {
+  meeting.first_error.add(unlock_error_);
   met_since_ = read_clock();
   schedule_with_callouts();
   co_await share(exchange_, meeting);

@@ -21,11 +21,13 @@ namespace tidelock::mpi::file {
 class WriteTurns final : message::Task {
  public:
   // The holds are this rank's when it made the call, and the highest of all ranks'.
+  // `unlock_error` may go bad at any time, and ends the turns at the next meeting.
   WriteTurns(collective::Exchange& exchange, const Access& access, FirstError& first_error,
-             Hold own, Hold highest, bool may_wait)
+             const FirstError& unlock_error, Hold own, Hold highest, bool may_wait)
       : exchange_(exchange),
         access_(access),
         first_error_(first_error),
+        unlock_error_(unlock_error),
         confirms_(is_confirmed(own)),
         anyone_confirms_(is_confirmed(highest)),
         may_wait_(may_wait) {}
@@ -48,6 +50,7 @@ class WriteTurns final : message::Task {
   collective::Exchange& exchange_;
   const Access& access_;
   FirstError& first_error_;
+  const FirstError& unlock_error_;
   const bool confirms_;
   const bool anyone_confirms_;
   const bool may_wait_;
