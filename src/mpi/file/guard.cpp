@@ -204,15 +204,6 @@ void refuse_stopped_holder(const Storage& storage) {
   }
 }
 
-struct Waiter {
-  explicit Waiter(Storage& at) : storage(at) { ++storage.waiters; }
-  ~Waiter() { --storage.waiters; }
-  Waiter(const Waiter&) = delete;
-  Waiter& operator=(const Waiter&) = delete;
-
-  Storage& storage;
-};
-
 // Returns how long it slept. Waits are counted in naps, so that a pause is no part of them.
 Time nap(Time waited) {
   const Time length = std::clamp(waited / 16, kShortestNap, kLongestNap);

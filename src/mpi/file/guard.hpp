@@ -69,6 +69,16 @@ class Guard {
   std::optional<Time> tried_at_;
 };
 
+// Marks a wait whose every try takes this rank's parked lock away. See write_turns.hpp.
+struct Waiter {
+  explicit Waiter(Storage& at) : storage(at) { ++storage.waiters; }
+  ~Waiter() { --storage.waiters; }
+  Waiter(const Waiter&) = delete;
+  Waiter& operator=(const Waiter&) = delete;
+
+  Storage& storage;
+};
+
 // Waits, as a guard would, for one that writes any of the bytes, and keeps no later one waiting.
 void await_writers(Storage& storage, ByteSpan bytes);
 // Waits until nobody has a lock of any kind on the bytes, and takes none.

@@ -116,6 +116,7 @@ void JointAccess::await_earlier_holders() {
 Routine JointAccess::once_free(Exchange& exchange, std::function<void()> action) {
   Guard guard(access_->storage, Survey::of(uncut_.value_or(access_->walk)).span, Guard::Use::kRead,
               std::max(access_->need, Guard::Need::kIfPossible), std::defer_lock);
+  std::optional<Waiter> waiter;
   for (bool is_free = false;; std::this_thread::sleep_for(200us)) {
     first_error_.attempt([&] {
       if (is_free || !guard.try_and_park() || !guard.resume()) return;
@@ -124,6 +125,8 @@ Routine JointAccess::once_free(Exchange& exchange, std::function<void()> action)
     });
     guard.release();
     Anyone anyone{!is_free && first_error_.good()};
+    waiter.reset();
+    if (anyone.waits) waiter.emplace(access_->storage);
     co_await share(exchange, anyone);
     if (!anyone.waits) break;
   }

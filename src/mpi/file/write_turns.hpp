@@ -5,9 +5,9 @@
 // cannot deadlock, and a nonblocking call can take turns too.
 //
 // A rank has one lock on the file at a time. So a later call waits while an earlier one has that,
-// or each would take it from the other for ever. But a blocking call takes it from the earlier one,
-// and may need what another rank has locked for the later one. Beside that, the later call goes on
-// meeting, with no lock.
+// or each would take it from the other for ever. But a blocking call or a read takes it from the
+// earlier one, and may need what another rank has locked for the later one. Beside that, the later
+// call goes on meeting, with no lock.
 #pragma once
 
 #include "mpi/collective/exchange.hpp"
