@@ -24,12 +24,13 @@ void send_signal(int victim, const std::string& kind, int number) {
   CHECK_EQ(kill(strikes_machine(kind) ? -places[victim].group : places[victim].pid, number), 0);
 }
 
-// The kernel's letter for the state of a thread. One that is gone counts as a zombie.
+// The kernel's letter for the state of a thread. One that is gone, or is being reaped, counts as a
+// zombie.
 char thread_state(const std::string& thread) {
   std::ifstream status("/proc/" + thread + "/status");
   std::string word;
   while (status >> word && word != "State:") continue;
-  return status >> word ? word[0] : 'Z';
+  return status >> word && word != "X" ? word[0] : 'Z';
 }
 
 // A stop reaches a process's other threads only once one of them has had a core.

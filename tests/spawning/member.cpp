@@ -130,7 +130,7 @@ MPI_Comm first_communicator() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (fs::exists("refuse")) return 3;
+  if (fs::exists(std::string("refuse.") + getenv("TIDELOCK_RANK"))) return 3;
   printf("%s starts\n", kPid.c_str());
   fflush(stdout);
   await_release();

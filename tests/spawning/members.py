@@ -20,6 +20,7 @@ def _pids_in(output):
 class Member:
     def __init__(self, job, pid):
         self.job, self.pid, self.orders = job, pid, 0
+        self._has_ended = False
 
     def _line(self, pattern):
         (launcher,) = (each for each in self.job.processes if self.pid in _pids_in(each.output))
@@ -39,8 +40,20 @@ class Member:
     def result(self):
         return int(self._line(rf"\.{self.orders - 1} gives (\d+)")[1])
 
+    def _has_printed(self, start):
+        """Process numbers wrap around, so one may be the end of another."""
+        return any(line.startswith(f"{self.pid}{start}") for line in self.job.output.splitlines())
+
+    def has_left_init(self):
+        return self._has_printed(" is ")
+
     def is_busy(self):
-        return f"{self.pid}.{self.orders - 1} gives" not in self.job.output
+        return not self._has_printed(f".{self.orders - 1} gives")
+
+    def has_ended(self):
+        """That is final, whoever gets its number."""
+        self._has_ended |= state(self.pid) == "Z"
+        return self._has_ended
 
     def do(self, order):
         return together([self], order)
@@ -52,12 +65,13 @@ class Member:
         number = {"kill": signal.SIGKILL, "crash": signal.SIGKILL}.get(fault, signal.SIGSTOP)
         target = self.pid if fault in ("kill", "pause") else -self["machine"]
         assert not deliver(number, [target], [self.pid])
+        self._has_ended |= number == signal.SIGKILL
 
     def wake(self):
         assert self.pid not in deliver(signal.SIGCONT, [-self["machine"]], [self.pid])
 
     def await_end(self):
-        eventually(lambda: state(self.pid) == "Z", timeout=30, story=lambda: self.job.output)
+        eventually(self.has_ended, timeout=30, story=lambda: self.job.output)
 
     def await_reaping(self):
         eventually(lambda: not os.path.exists(f"/proc/{self.pid}"), timeout=30)

@@ -8,7 +8,7 @@ import pytest
 
 from harness.cases import passed
 from harness.faults import deliver
-from harness.process import eventually, state
+from harness.process import eventually
 from spawning.members import (
     ERR_OTHER,
     ERR_SPAWN,
@@ -24,7 +24,7 @@ RANK_UNREACHABLE = 2
 
 
 def living(members):
-    return [member for member in members if state(member.pid) != "Z"]
+    return [member for member in members if not member.has_ended()]
 
 
 def heal(job, members):
@@ -174,8 +174,9 @@ def test_a_loss_before_mpi_init_fails_the_call_and_not_the_job(start, loss):
     survivors = job.first[::2]
     for victim in job.first[1::2]:
         victim.strike("kill")
-    obstacle = job.folder / ("refuse" if loss == "exit" else "hold")
-    obstacle.touch()
+    # One that is called off may start only after the call has failed.
+    for obstacle in ["refuse.4", "refuse.5"] if loss == "exit" else ["hold"]:
+        (job.folder / obstacle).touch()
     begin(survivors, "respawn")
     if loss == "kill":
         early, late = job.started(2)
@@ -183,8 +184,8 @@ def test_a_loss_before_mpi_init_fails_the_call_and_not_the_job(start, loss):
         job.await_wait_for_one(0)
         late.strike("kill")
         early.await_end()
+        job.hold(False)
     assert result(survivors) == ERR_SPAWN
-    obstacle.unlink()
     job.finish(heal(job, job.first))
 
 
@@ -223,7 +224,7 @@ def test_if_the_asker_dies_its_ranks_end_and_another_asks(start, stage, fault):
         job.first[2].wake()
     for member in orphans:
         member.await_end()
-        assert f"{member.pid} is" not in job.output
+        assert not member.has_left_init()
     job.hold(False)
     assert result(job.first[1:3]) == 0
     new = job.joined(3)
@@ -248,7 +249,7 @@ def take_over_after_a_crash(net, job, orphans):
     job.first[0].strike("crash")
     for member in orphans:
         member.await_end()
-        assert f"{member.pid} is" not in job.output
+        assert not member.has_left_init()
     assert net.has_dropped([0, 1]) and result(job.first[2:4]) == 0
     members = job.first[2:4] + job.joined(4)
     assert together(members, "agree") == 0

@@ -60,7 +60,15 @@ class Puppets:
         return [record for record in map(json.loads, lines) if record["event"] == name]
 
     def finish(self, status=0):
-        self.order(re.findall(r"born (\d+)", self.job.output), "finalize 0")
+        told = set()
+
+        def has_ended():  # one machine's output may come later than another's
+            born = set(re.findall(r"born (\d+)", self.job.output))
+            self.order(born - told, "finalize 0")
+            told.update(born)
+            return not self.job.running()
+
+        eventually(has_ended, story=lambda: self.job.output)
         result = self.job.wait(check=False)
         assert result.returncode == status, str(result)
         return result

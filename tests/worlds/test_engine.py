@@ -303,8 +303,9 @@ def test_new_ranks_are_suspended_and_warned_with_the_job(start):
     ranks = start(2, 3, spare=1)
     ranks.crash(1)
     ranks.do([0], "respawn 1")
+    new = ranks[2]["pid"]  # which it cannot print once it is stopped
     os.kill(ranks.job.pid, signal.SIGTSTP)
-    eventually(lambda: state(ranks[2]["pid"]) == state(ranks.job.pid) == "T", 10)
+    eventually(lambda: state(new) == state(ranks.job.pid) == "T", 10)
     os.kill(ranks.job.pid, signal.SIGCONT)
     ranks.do([0, 2], "work 2")
     os.kill(ranks.job.pid, signal.SIGTERM)
