@@ -17,7 +17,7 @@ Remembering the tile while any write is unconfirmed was not built: a `Confirm` c
 **Marking when the tile came back was tried first,** and a tester (a model) broke it. By then the report may have been made. The tile could return while the digest was being taken (`digested`), or after the repairer had read flags 0 (`counted`), and the rollback undid the saved put.
 It also refused a report with writes on both sides of a new tile (`between`), since it went by the batch's interval. Only a batch that has left the log is still judged so. Each of the three failed in 3 runs of 3.
 
-**Open.** While a report is open, the engine keeps about 190 bytes for each distinct shared tile that is detached within the reports' interval.
+**Open.** While a report is open, the engine keeps about 190 bytes for each distinct shared tile that is detached within the reports' interval (`reports/detached_tiles`). It must remember where each tile lay, to see who attaches it next.
 
 **Cost.** Detaching shared memory takes an exchange with the engine, but no survey. Before Linux 6.11 so does detaching any memory that is not from the library. In three runs of 2,000 rounds, a detachment took 2 to 6 µs in place of under 1. With three threads it took about 100 µs, since it waits behind the surveys for the others' attachments.
 Detaching shared memory also reads the window's log of unsaved writes once, which was not timed. Writes and flushes do nothing more.

@@ -1,13 +1,30 @@
 # Shared memory that is mapped into attached addresses is not seen as an alias
 
-It is **open**.
+It is fixed from Linux 6.11 on, if the mapping lasts until the reports are counted. The rest is **open**.
 
 **Found by** a tester (a model), by reading.
 
-**How it shows.** A rank attaches a private page, and later maps there a page that another rank exposes. It stores under its own lock. A dead origin's range in the other window has flags 0, so a rollback undoes that store (`reports/attached_alias-reserved`).
+**How it showed.** A rank attaches a private page, and later maps there a page that another rank exposes. It stores under its own lock. A dead origin's range in the other window had flags 0, so a rollback undid that store.
 
-**Cause.** A region is looked up once, after its attachment. Nothing tells the engine of a later `mmap`.
+**Cause.** A region was looked up once, after its attachment. Nothing tells the engine of a later `mmap`.
 
-**No fix was tried in code.** A count could have every window of the machine looked up again. That would cost each count a reading of all ranks' mappings, would miss a mapping that has gone again, and would not order a dead rank's delayed put.
+**Fix.** A count that has reports to give looks up its window's addresses again. If they hold shared memory, so do all of the machine's windows on a program's own memory. Mappings of the arena are left out, since the library makes those wherever it likes, even inside a region that spans all addresses.
 
-**A second form.** Memory from `MPI_Alloc_mem` counts as its rank's alone. A second mapping of it, by `mremap` with an old size of 0, left flags 0 over a saved put in 3 runs of 3. It has no test: MPI does not say that such memory is a shared mapping, and on a private one that call fails.
+| Way | A count, on private memory | On shared memory | Outcome |
+|---|--:|--:|---|
+| Before | 0.01 ms | 0.015 ms | |
+| Read each rank's `/proc/PID/maps` | 2.8 ms | 101 ms | Built and dropped. It works on every kernel, but the engine's thread does nothing else meanwhile, and that time grows with the ranks and their mappings |
+| **Ask only about the windows' addresses, by `PROCMAP_QUERY`** | 0.02 ms | 0.24 ms | Chosen |
+
+**Cost.** The table has medians of 101 counts of one report, in one run each. There were 32 ranks with 1,000 mappings each, on four busy cores. A window with no report pays nothing.
+A count on shared memory now waits for a round of the machine's servers even after [the turns](../turns-of-aliases.md) have begun.
+
+**Tests.** `reports/attached_alias` with `reserved`, `replaced` and `late`.
+
+## What stays open
+
+| Case | Why | Test |
+|---|---|---|
+| The mapping has gone again before the count | Both ways failed here, since no trace of it is left. Only `userfaultfd` or `ptrace` would tell the engine of each mapping, and with either a rank's `mmap` would wait for the engine | `reports/attached_alias-reserved-unmapped` |
+| A dead rank's delayed put lands on a store through such a mapping | The windows take no turns, since the alias is found only at a count | None |
+| A second mapping of memory from `MPI_Alloc_mem`, by `mremap` with an old size of 0 | The engine cannot tell it from the library's own mappings of the arena. MPI does not say that such memory is a shared mapping, and on a private one that call fails | `reports/attached_alias-doubled` |

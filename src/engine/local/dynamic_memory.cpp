@@ -100,6 +100,13 @@ void DynamicMemory::survey(bool is_needed) {
   publish_survey();
 }
 
+Stretch DynamicMemory::surveyed_from(std::int64_t address) const {
+  Stretch region = regions_.region_from(address);
+  while (!region.empty() && unsurveyed_.contains(region.begin))
+    region = regions_.region_from(region.end);
+  return region;
+}
+
 void DynamicMemory::look_for_aliases() {
   has_attached({});
   if (!unsurveyed_.empty()) survey(true);

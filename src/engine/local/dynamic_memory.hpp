@@ -27,6 +27,7 @@ class DynamicMemory final : public ProcessMemory {
  private:
   Result load_unmapped(std::span<const Run> runs, std::byte* packed) override;
   Moved store_unmapped(std::span<const Run> runs, const std::byte* packed) override;
+  Stretch surveyed_from(std::int64_t address) const override;
   void survey(bool is_needed);
   void publish_survey();
   wire::RegionLog& log() const { return *log_.as<wire::RegionLog>(); }

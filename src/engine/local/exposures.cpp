@@ -23,7 +23,12 @@ Exposures::Parts& Exposures::parts_like(const Stretch& addresses) {
 
 void Exposures::Window::add(const Stretch& addresses, const FilePlace& place) {
   const bool is_own = all_.arena_ <= place && place < all_.shared_heap_;
-  if (addresses.empty() || is_own || mine_.contains(addresses.begin)) return;
+  if (addresses.empty() || is_own) return;
+  if (const auto before = mine_.find(addresses.begin); before != mine_.end()) {
+    const auto& [its_place, part] = *before->second;
+    if (its_place == place && part.addresses.end == addresses.end) return;
+    remove({addresses.begin, addresses.begin + 1});
+  }
   const std::int64_t bytes = addresses.end - addresses.begin;
   const std::lock_guard lock(all_.mutex_);
   for (const auto& [longest, parts] : all_.parts_) {

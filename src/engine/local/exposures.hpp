@@ -64,7 +64,7 @@ class Exposures::Window {
   Window(const Window&) = delete;
   Window& operator=(const Window&) = delete;
 
-  // The rank has these addresses mapped from `place` on. A second call for them does nothing.
+  // The rank has these addresses mapped from `place` on. That replaces what began there.
   void add(const Stretch& addresses, const FilePlace& place);
   // Bytes that are remembered still meet those that are added, to this window or another.
   void remove(const Stretch& addresses, bool remember = false);
@@ -72,6 +72,10 @@ class Exposures::Window {
   bool has_some_of(const Stretch& addresses) const {
     const auto first = mine_.lower_bound(addresses.begin);
     return first != mine_.end() && first->first < addresses.end;
+  }
+
+  bool is_in_arena(const FilePlace& place) const {
+    return place.device == all_.arena_.device && place.inode == all_.arena_.inode;
   }
 
   // This stays true, since what was written through the other window outlasts it.

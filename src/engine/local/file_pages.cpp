@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/fd.hpp"
+#include "base/mapping_query.hpp"
 #include "base/memory_limits.hpp"
 #include "base/proc.hpp"
 
@@ -67,6 +68,23 @@ bool FilePages::survey(const std::string& folder) {
     if (is_shared) shared_.emplace(addresses.end, Shared{addresses, place});
   }
   return !maps.bad();
+}
+
+std::vector<FilePages::Shared> FilePages::ask_for_shared(
+    const std::string& folder, const std::function<Stretch(std::int64_t)>& next) {
+  const Fd maps(open((folder + "/maps").c_str(), O_RDONLY | O_CLOEXEC));
+  std::vector<Shared> found;
+  MappingQuery query{.filter = MappingQuery::kShared | MappingQuery::kOrNext};
+  for (Stretch mapped{0, 0}, wanted; !(wanted = next(mapped.end)).empty();) {
+    query.address = std::max(wanted.begin, mapped.end);
+    if (!query.ask(maps)) break;
+    mapped = {static_cast<std::int64_t>(query.begin), static_cast<std::int64_t>(query.end)};
+    if (!next(mapped.begin).meets(mapped)) continue;
+    found.push_back({mapped,
+                     {makedev(query.device_major, query.device_minor), query.inode,
+                      static_cast<std::int64_t>(query.offset)}});
+  }
+  return found;
 }
 
 std::vector<FilePages::Shared> FilePages::shared_among(const Stretch& addresses) const {

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -29,6 +30,10 @@ class FilePages {
   // Reads a thread's folder in /proc. Returns whether it could, which it cannot once that has
   // ended.
   bool survey(const std::string& folder);
+  // The shared mappings that meet the stretches of `next`, which gives the first that ends after an
+  // address. It asks about no others, and finds none before Linux 6.11.
+  static std::vector<Shared> ask_for_shared(const std::string& folder,
+                                            const std::function<Stretch(std::int64_t)>& next);
   // Takes over what that one found on disks.
   void copy_files_of(const FilePages& other) { parts_ = other.parts_; }
   // The shared mappings that meet these addresses, each cut down to them.

@@ -159,6 +159,31 @@ void ProcessMemory::expose(const FilePages& survey, const Stretch& addresses) {
   for (const auto& [part, place] : survey.shared_among(addresses)) exposed_.add(part, place);
 }
 
+Stretch ProcessMemory::surveyed_from(std::int64_t address) const {
+  const Stretch all = addresses_of(address_, static_cast<std::int64_t>(end_ - address_));
+  return address < all.end ? all : Stretch();
+}
+
+void ProcessMemory::look_again() {
+  look_for_aliases();
+  if (surveyed_from(0).empty()) return;
+  std::vector<FilePages::Shared> found;
+  read_mappings([&](const std::string& folder) {
+    found = FilePages::ask_for_shared(folder, std::bind_front(&ProcessMemory::surveyed_from, this));
+    return !found.empty();  // or else the thread may have ended
+  });
+  has_attached({});  // the addresses of a region that has been detached may be in other use
+  for (const auto& [mapped, place] : found) {
+    // The library maps the arena wherever it likes, even within a region that spans all addresses.
+    if (exposed_.is_in_arena(place)) continue;
+    for (Stretch part = surveyed_from(mapped.begin); part.meets(mapped);
+         part = surveyed_from(part.end)) {
+      const Stretch both = part.within(mapped);
+      exposed_.add(both, place + (both.begin - mapped.begin));
+    }
+  }
+}
+
 bool ProcessMemory::is_at_hand(std::span<const Run> runs, bool writes) {
   Pager::Errand errand{thread_, writes};
   auto& pages = errand.pages;

@@ -56,6 +56,7 @@ class ProcessMemory : public protocol::Memory {
 
   bool is_exposed_elsewhere() const override { return exposed_.has_met_another(); }
   bool may_have_aliases() override { return exposed_.may_meet_another(); }
+  void look_again() override;
   bool may_stall() override { return files_.meet(address_, end_); }
   bool is_at_hand(std::span<const Run> runs, bool writes) override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
@@ -70,6 +71,8 @@ class ProcessMemory : public protocol::Memory {
   void take_files_from(const FilePages& survey) { files_.copy_files_of(survey); }
   // Makes known what the survey found to be shared among these addresses.
   void expose(const FilePages& survey, const Stretch& addresses);
+  // The first stretch of the window's addresses that ends after this one, and has been surveyed.
+  virtual Stretch surveyed_from(std::int64_t address) const;
   Exposures::Window& exposed() { return exposed_; }
   const FilePages& files() const { return files_; }
 

@@ -19,11 +19,17 @@ void Server::look_for_aliases() {
   }
 }
 
-// A report's flags depend on them, and a rank may have attached one unseen.
+void Server::look_again() {
+  for (auto& [key, target] : targets_) {
+    if (!target.lost) target.memory->look_again();
+  }
+}
+
+// A report's flags depend on them, and a rank may have attached or mapped one unseen.
 bool Server::knows_aliases(Target& target, Answer& answer) {
   if (target.ledger.reports().empty()) return true;
   Memory& memory = *target.memory;
-  memory.look_for_aliases();
+  if (answer.look == 0) memory.look_again();
   if (!memory.may_have_aliases() || memory.is_exposed_elsewhere()) return true;
   if (host_.aliases().were_looked_for(answer.look)) return true;
   defer(target);

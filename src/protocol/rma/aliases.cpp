@@ -25,7 +25,7 @@ void Aliases::make_round(const std::function<void(void (Server::*)())>& each_ser
   }
   if (const std::uint64_t asked = looks_asked_; looks_made_ < asked) {
     lock.unlock();
-    each_server(&Server::look_for_aliases);
+    each_server(&Server::look_again);
     lock.lock();
     looks_made_ = std::max(looks_made_, asked);
   }
@@ -34,7 +34,6 @@ void Aliases::make_round(const std::function<void(void (Server::*)())>& each_ser
 }
 
 bool Aliases::were_looked_for(std::uint64_t& look) {
-  if (are_found_) return true;
   const std::lock_guard lock(mutex_);
   if (look == 0) {
     look = ++looks_asked_;

@@ -60,6 +60,8 @@ class Memory {
   virtual bool may_have_aliases() { return false; }
   // They are all known once every window has had this call.
   virtual void look_for_aliases() {}
+  // Also finds those that the program has mapped at addresses which the window already had.
+  virtual void look_again() { look_for_aliases(); }
 
   // Whether these bytes are known to be zeros that take no memory, as they would once read.
   virtual bool is_hole(std::int64_t /*offset*/, std::int64_t /*length*/) const { return false; }

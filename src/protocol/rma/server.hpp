@@ -74,6 +74,7 @@ class Server {
   }
   // For a round of Aliases.
   void look_for_aliases();
+  void look_again();
   void mark_aliases();
   void date_unwatched_uses();
   // Follows each change of a window's bytes. If so, every server needs mark_aliases().
