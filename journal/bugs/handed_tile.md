@@ -28,3 +28,9 @@ The next tester (a model) found what the last change had dropped: a shared tile 
 Such an attachment spoils the earlier writes at its addresses again. `reports/handed_tile-replaced` fails without that.
 
 Private memory in place of private memory is still rolled back, as it always was. MPI forbids detaching memory that an open epoch is writing to.
+
+## A tile in place of a reported one
+
+A tester (a model) swapped the tiles only after the report was made. The new tile had a saved put of the same value, so the digest saw no change, and the rollback undid that put.
+Shared memory that is attached over watched bytes now spoils their report, unless it is the remembered tile with the same bounds. While a digest is still being taken, any such attachment within the reports' interval does. That costs a look-up for each attachment under an open report.
+`reports/handed_tile-swapped` fails without it, and `returned` shows that the same tile can come back.

@@ -95,6 +95,7 @@ void DynamicMemory::survey(bool is_needed) {
     if (!ever_detached_.meets(region) || !exposed().has_some_of(region)) continue;
     reattached_.try_emplace(address);
     newly_detached_.cover(region);  // what it replaces may have been private
+    if (reported_.meets(region) && !exposed().are_remembered(region)) newly_replaced_.cover(region);
   }
   std::erase_if(unsurveyed_, [&](const auto& each) { return each.second <= surveyed_; });
   publish_survey();

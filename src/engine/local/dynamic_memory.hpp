@@ -19,6 +19,7 @@ class DynamicMemory final : public ProcessMemory {
   Stretch ever_exposed() override;
   Time reattached_by(const Stretch& offsets, Time now) override;
   Stretch take_news_of_detached() override;
+  Stretch take_news_of_replaced() override { return std::exchange(newly_replaced_, {}); }
   void follow_reports(const Stretch& offsets) override;
   bool may_stall() override;
   bool may_have_aliases() override;
@@ -43,6 +44,7 @@ class DynamicMemory final : public ProcessMemory {
   Stretch ever_detached_;
   Stretch reported_;
   Stretch newly_detached_;
+  Stretch newly_replaced_;
   std::map<std::int64_t, std::optional<Time>> reattached_;  // by address
   std::map<std::int64_t, std::uint64_t> unsurveyed_;  // later regions, and their places in the log
 };

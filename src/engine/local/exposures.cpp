@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <bit>
 #include <mutex>
 
@@ -56,6 +57,14 @@ void Exposures::Window::remove(const Stretch& addresses, bool remember) {
 void Exposures::Window::forget_remembered() {
   for (const auto& [key, part] : remembered_) erase(part);
   remembered_.clear();
+}
+
+bool Exposures::Window::are_remembered(const Stretch& addresses) const {
+  return std::all_of(
+      mine_.lower_bound(addresses.begin), mine_.lower_bound(addresses.end), [&](const auto& each) {
+        const auto& [place, part] = *each.second;
+        return remembered_.contains({part.addresses.begin, part.addresses.end, place});
+      });
 }
 
 void Exposures::Window::erase(Parts::iterator part) {

@@ -69,6 +69,8 @@ class Exposures::Window {
   // Bytes that are remembered still meet those that are added, to this window or another.
   void remove(const Stretch& addresses, bool remember = false);
   void forget_remembered();
+  // Whether all that it has at these addresses was there before, just as it is now.
+  bool are_remembered(const Stretch& addresses) const;
   bool has_some_of(const Stretch& addresses) const {
     const auto first = mine_.lower_bound(addresses.begin);
     return first != mine_.end() && first->first < addresses.end;

@@ -42,6 +42,7 @@ void Server::follow_detached(Target& target) {
   if (offsets.empty()) return;
   shut_gate(target);
   target.ledger.lose_track(offsets);
+  target.digests.spoil(target.memory->take_news_of_replaced());
 }
 
 void Server::mark_aliases() {

@@ -177,6 +177,14 @@ Progress Digest::compare(Memory& memory, Stretch& rest, Effort& allowance) {
   return Progress::kDone;
 }
 
+void Digest::spoil(const Stretch& offsets) {
+  report_->is_spoiled |= !is_taken();
+  for (auto piece = piece_from(offsets.begin);
+       piece != pieces_.end() && piece->bytes.meets(offsets); ++piece) {
+    report_->is_spoiled |= piece->left > 0;
+  }
+}
+
 // The numbers of the run's blocks that meet the report's. Nothing if the report has more there.
 std::optional<std::vector<std::int64_t>> Digest::watched_blocks(const Run& run) {
   if (run.count == 1 || run.stride == 0) return std::nullopt;

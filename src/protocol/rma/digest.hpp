@@ -31,6 +31,9 @@ class Digest {
   // Stops watching a run that has been written. `before` has the bytes that were there. If it is
   // null, the rest of a piece that is partly written is taken as it is now.
   void rewritten(Memory& memory, const Run& run, const std::byte* before);
+  // Other memory is now at these offsets, and its values may be the same by chance. This spoils the
+  // report if it may have bytes to watch there.
+  void spoil(const Stretch& offsets);
 
  private:
   __extension__ using Sum = unsigned __int128;

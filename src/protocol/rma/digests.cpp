@@ -32,6 +32,12 @@ void Digests::rewritten(Memory& memory, const Run& run, const std::byte* before)
   drop_finished();
 }
 
+void Digests::spoil(const Stretch& offsets) {
+  for (Digest& digest : all_) {
+    if (digest.watched().meets(offsets)) digest.spoil(offsets);
+  }
+}
+
 Progress Digests::compare(Memory& memory, Comparison& comparison, Effort& allowance) {
   for (Digest& digest : all_) {
     if (digest.report() < comparison.report) continue;

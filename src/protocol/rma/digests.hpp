@@ -28,6 +28,7 @@ class Digests {
   Progress take(Memory& memory, Effort& allowance);
   // As in Digest, but `before` is packed.
   void rewritten(Memory& memory, const Run& run, const std::byte* before);
+  void spoil(const Stretch& offsets);
 
   // These need all digests taken.
   Progress compare(Memory& memory, Comparison& comparison, Effort& allowance);

@@ -50,6 +50,8 @@ class Memory {
   // Holds all the regions of shared memory that have been detached since the last call, or that may
   // have taken the place of a detached one.
   virtual Stretch take_news_of_detached() { return {}; }
+  // Holds those of the latter that lie among its reports, and are not the memory that was there.
+  virtual Stretch take_news_of_replaced() { return {}; }
   // Its reports lie among these offsets. Shared memory there counts as exposed even once detached.
   virtual void follow_reports(const Stretch& /*offsets*/) {}
 

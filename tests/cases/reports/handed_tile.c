@@ -14,6 +14,10 @@
 //             where private memory has been. The range must have flags 0
 //   replaced  The put is in private memory, whose address a tile then takes. The ranges must be
 //             refused
+//   swapped   Once the report is made, a tile in which the neighbour has put the same value takes
+//             the address. The ranges must be refused
+//   returned  Once it is made, the tile goes and comes back, and another comes and goes below it,
+//             as in "between". The range must have flags 0
 #include <fcntl.h>
 #include <mpi-ext.h>
 #include <mpi.h>
@@ -66,6 +70,14 @@ static long* swap_tiles(int both) {
   return rank == kTarget ? take(1, tile) : tile;
 }
 
+static void save_value_in(int number) {
+  long* tile = take(number, NULL);
+  lock(rank);
+  MPI_Put(&kValue, 1, MPI_LONG, rank, (MPI_Aint)tile, 1, MPI_LONG, win);
+  MPI_Win_unlock(rank, win);
+  MPI_Win_detach(win, tile);
+}
+
 static void lend_and_redo(long* tile) {
   if (rank == kTarget) {
     MPI_Win_detach(win, tile), show_engine();
@@ -73,11 +85,7 @@ static void lend_and_redo(long* tile) {
     if (!is("counted") && !is("digested")) MPI_Win_attach(win, tile, kPage);
   } else if (rank == kNeighbour) {
     hear(kTarget);
-    tile = take(1, NULL);
-    lock(kNeighbour);
-    MPI_Put(&kValue, 1, MPI_LONG, kNeighbour, (MPI_Aint)tile, 1, MPI_LONG, win);
-    MPI_Win_unlock(kNeighbour, win);
-    MPI_Win_detach(win, tile), show_engine();
+    save_value_in(1), show_engine();
     tell(kTarget);
   }
 }
@@ -113,7 +121,7 @@ int main(int argc, char** argv) {
   scene = argv[1];
   const int is_late = is("counted") || is("digested"), is_early = is("early") || is_late;
   const int is_redone = is("redone"), is_flushed = is("flushed");
-  const int below = is("digested") ? 64 << 20 : is("between") ? kPage : 0;
+  const int below = is("digested") ? 64 << 20 : is("between") || is("returned") ? kPage : 0;
   int ok = 1;
   MPI_Init(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
@@ -131,6 +139,7 @@ int main(int argc, char** argv) {
   } else if (rank == kTarget) {
     tile = below != 0 ? take_above(below) : take(1, NULL);
   }
+  if (is("swapped") && rank == kNeighbour) save_value_in(0);
   MPI_Aint place = (MPI_Aint)tile, offset, length;
   MPI_Bcast(&place, 1, MPI_AINT, kTarget, MPI_COMM_WORLD);
   if (rank == kOrigin) lock(kTarget);
@@ -143,9 +152,14 @@ int main(int argc, char** argv) {
   if (is_flushed) MPI_Barrier(MPI_COMM_WORLD), put_and_await(tile, place, 1);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == kOrigin) raise(SIGKILL);
-  if (is_redone) {
+  if (is_redone || is("swapped") || is("returned")) {
     if (rank == kTarget) hear(kOrigin), lock(kTarget), MPI_Win_unlock(kTarget, win);
-    lend_and_redo(tile);
+    if (is_redone) {
+      lend_and_redo(tile);
+    } else if (rank == kTarget) {
+      MPI_Win_detach(win, tile), take(is("swapped") ? 0 : 1, tile);
+      if (is("returned")) come_and_go(tile - 2L * kPage / sizeof(long));
+    }
     if (rank == kTarget) tell(kRepairer);
     if (rank == kRepairer) hear(kTarget);
   }
@@ -158,7 +172,7 @@ int main(int argc, char** argv) {
     int error = MPIX_Win_reclaim_ranges(win, kTarget, 0, 1, &offset, &length, &flags);
     MPI_Win_unlock(kTarget, win);
     MPI_Error_class(error, &error);
-    ok = is_early || is("replaced")
+    ok = is_early || is("replaced") || is("swapped")
              ? error == MPI_ERR_RMA_CONFLICT
              : error == MPI_SUCCESS && flags == (is_redone ? MPIX_RANGE_DIRECT : 0);
     printf("RESULT name=handed_tile ok=%d error=%d flags=%d\n", ok, error, flags);
