@@ -4,6 +4,10 @@ A fixer (a model) read the tests in `disk` and `launch`, and the scripts of the 
 It also ran them all, about 20 at a time on four cores, with [random delays](../chance-in-tests.md#delays-find-more-than-load-does).
 A test that preloads a library of its own had escaped those delays before. Most such tests now had both libraries.
 
+Of about 3,500 runs, some 680 of them sanitized, one failed. With delays of up to 200 ms on full cores, `launch/follower_timeout` reached its limit of 6 s.
+The case took 14.9 s, so its suspension of 8 s had not been counted. Its ranks start `sleep` 30 times, which with those delays takes 3.5 to 4.3 s even outside a job.
+Presumably they were just slow. The log cannot rule out that one stayed stopped. It passed twice with delays of up to 40 ms, and is unchanged.
+
 ## Sleeps that stood for events
 
 All were found by reading. None was seen to fail, and no check changed.
