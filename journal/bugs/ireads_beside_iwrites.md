@@ -11,4 +11,4 @@ It is [the cycle that blocking calls had](beside_iwrites.md), but only those cou
 
 **Cost.** Nothing, unless a read waits.
 
-**Test.** `files/ireads_beside_iwrites`.
+**Test.** `files/ireads_beside_iwrites`, which hung in 2 of 6 runs before the fix.

@@ -79,7 +79,7 @@ class Storage {
   std::mutex locking;            // the threads share one set of locks, and these two
   const void* holder = nullptr;  // the Guard that has them
   std::shared_ptr<const void> substitute;
-  std::atomic<int> waiters = 0;  // Guards that block a call
+  std::atomic<int> waiters = 0;  // see Waiter
 
  private:
   // Repeats a system call that a signal has interrupted.

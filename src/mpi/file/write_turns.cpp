@@ -13,7 +13,8 @@ namespace {
 
 using collective::Routine;
 
-// Those that have locked their bytes in this turn. Never destroyed, as requests may outlive it.
+// Those that have locked their bytes in this turn, or are stuck. Never destroyed, as requests may
+// outlive it.
 auto& lockers = *new std::set<const WriteTurns*>;
 
 // The ranks wait by meeting again and again. The naps are short, since input may be waiting.
@@ -88,10 +89,13 @@ Routine WriteTurns::run(ByteSpan bytes, std::function<void()> write) {
   const std::function<bool()> may_meet = [&] {
     return !is_due || is_behind_none() || access_.storage.waiters > 0;
   };
+  std::optional<Waiter> stuck;
   for (int in_vain = 0;; nap(in_vain++)) {
     co_await exchange_.until(may_meet);
+    const bool tries = is_due && is_behind_none();
     bool has_lock = false;
-    first_error_.attempt([&] { has_lock = is_due && is_behind_none() && guard_->try_and_park(); });
+    first_error_.attempt([&] { has_lock = tries && guard_->try_and_park(); });
+    if (stuck && (has_lock || !tries)) stuck.reset(), lockers.erase(this);
     // With nothing to confirm, no lock is kept while the program is outside the library.
     if (!anyone_confirms_ && std::exchange(has_lock, false)) {
       first_error_.attempt(refuse_if_known_replaced);
@@ -105,12 +109,15 @@ Routine WriteTurns::run(ByteSpan bytes, std::function<void()> write) {
     Meeting meeting{first_error_, is_due, has_lock};
     co_await meet(meeting);
     if (!first_error_.good() || !meeting.is_due) break;
-    if (!meeting.has_lock) continue;
+    if (!meeting.has_lock) {
+      if (tries && is_due && !stuck) stuck.emplace(access_.storage), lockers.insert(this);
+      continue;
+    }
     in_vain = 0;
     co_await confirm();
     if (has_lock) use_lock();
     guard_->release();
-    lockers.erase(this);
+    if (!stuck) lockers.erase(this);
   }
   lockers.erase(this);
   guard_.reset();

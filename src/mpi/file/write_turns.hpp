@@ -7,7 +7,8 @@
 // A rank has one lock on the file at a time. So a later call waits while an earlier one has that,
 // or each would take it from the other for ever. But a blocking call or a read takes it from the
 // earlier one, and may need what another rank has locked for the later one. Beside that, the later
-// call goes on meeting, with no lock.
+// call goes on meeting, with no lock. So it does beside an earlier write that is stuck: one that
+// has tried for its bytes in a turn in which no rank got any.
 #pragma once
 
 #include "mpi/collective/exchange.hpp"
