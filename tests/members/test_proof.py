@@ -122,6 +122,24 @@ def test_any_warning_from_a_scheduler_needs_a_check(ensemble: Ensemble, name: st
     assert causes(ensemble) == {"0": ["killed", None]}
 
 
+@pytest.mark.parametrize("end", ["trap - HUP; kill -HUP $$", "exit 129"], ids=["dies", "exits"])
+def test_no_check_passes_an_attempt_whose_stray_died_of_a_warning(
+    ensemble: Ensemble, end: str
+) -> None:
+    (ensemble.home / "step").write_text(f"trap '{end}' HUP; {WAIT}")
+    script = f"echo $$ > rank; sh {ensemble.home}/step & until [ -s pid ]; do sleep 0.02; done"
+    run = ensemble.start(
+        ONE, "--check", "true", command=["env", "--default-signal", *shell(script)]
+    )
+    stray, rank = await_pid(ensemble), await_pid(ensemble, "0/1/rank")
+    eventually(lambda: is_gone(rank))
+    ensemble.tool("status")  # so the engine has run since
+    for pid in engine_of(stray), stray:
+        os.kill(pid, signal.SIGHUP)
+    ensemble.end(run, 0)
+    assert causes(ensemble) == {"0": ["killed", None]}
+
+
 def test_a_warning_before_the_ranks_start_costs_no_attempt(ensemble: Ensemble) -> None:
     ensemble.hold.touch()
     prepare = (

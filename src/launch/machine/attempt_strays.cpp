@@ -6,6 +6,8 @@
 #include <array>
 #include <csignal>
 
+#include "launch/system/process.hpp"
+
 namespace tidelock::launch {
 namespace {
 
@@ -42,11 +44,26 @@ void AttemptStrays::stray_ended(Rank rank, pid_t pid, int wait_status, Time now)
   if (const auto found = families_.find(rank); found != families_.end()) {
     Family& family = found->second;
     is_cut_short |= signal != 0 && !family.may_have_sent(pid, signal, WIFEXITED(wait_status), now);
+    if (const int own = unwrap_wait_status(wait_status); WIFSIGNALED(own))
+      family.died_of.insert(WTERMSIG(own));
     family.last_end = now;
     family.is_seen = false;
     family.orphaned_at.erase(pid);
   }
   if (is_cut_short && fatal_signal_ == 0) fatal_signal_ = signal;
+}
+
+void AttemptStrays::warned(int signal) {
+  for (auto& [rank, family] : families_) family.warnings.insert(signal);
+}
+
+int AttemptStrays::fatal_signal() const {
+  if (fatal_signal_ != 0) return fatal_signal_;
+  for (const auto& [rank, family] : families_) {
+    const auto found = std::ranges::find_first_of(family.died_of, family.warnings);
+    if (found != family.died_of.end()) return *found;
+  }
+  return 0;
 }
 
 std::vector<Rank> AttemptStrays::unseen() const {

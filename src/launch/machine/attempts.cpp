@@ -243,10 +243,7 @@ void Attempts::run_step(WorldId world, AttemptStep step) {
     if (*attempt.is_killed) attempt.give_up_step_at = clock_.running() + kStepAfterKill;
     in_thread(
         world, [killed = attempt.is_killed](const AttemptSpec& spec) { collect(spec, *killed); },
-        [=, this] {
-          conclude_step(world,
-                        verdict_on(attempts_.at(world).strays, machine_->plan.hosts[self_].name));
-        });
+        [=, this] { conclude_step(world, {}); });
   }
 }
 
@@ -262,7 +259,10 @@ void Attempts::conclude_step(WorldId world, const Verdict& verdict) {
   signals_->take_all();
   const bool is_in_doubt =
       had_sigterm_ && (attempt.step == AttemptStep::kCheck || attempt.strays.any_has_ended());
-  end_step(world, is_in_doubt ? Verdict{.status = 1} : verdict);
+  if (is_in_doubt) return end_step(world, {.status = 1});
+  const bool has_collected = attempt.step == AttemptStep::kCollect && verdict.status == 0;
+  end_step(world,
+           has_collected ? verdict_on(attempt.strays, machine_->plan.hosts[self_].name) : verdict);
 }
 
 void Attempts::end_step(WorldId world, const Verdict& verdict) {
@@ -396,6 +396,7 @@ void Attempts::note_signal(int signal) {
                                     signal, strsignal(signal));
   for (auto& [world, attempt] : attempts_) {
     attempt.had_warning_signal = true;
+    attempt.strays.warned(signal);
     engine_->doubt_attempt(world, why);
   }
 }
