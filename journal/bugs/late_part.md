@@ -9,6 +9,8 @@ Found by a tester of the clients (a model). In both scenes a rank unlocks before
 
 If an early unlock succeeds, the other ranks' parts come after it. They may not have made the call yet, so nothing can order those, and the manual says so.
 
-**Cost.** A nonblocking collective write under a shared lock on the rank's own window, or on a shared window, is no longer merged. Under other locks it never was. Not timed.
+**Cost.** A nonblocking collective write under a shared lock on the rank's own window, or on a shared window, is no longer merged. Under other locks it never was. A tester (a model) measured 617 to 781 ms for a million interleaved doubles at each of six ranks, against 61 to 127 ms before. The fix was kept, since a merger would write the bytes after the unlock.
 
-**Tests.** `files/late_part` with `own` and `lost`. Both failed before the fix.
+**Still open.** If the holder's own part was written before it lost the lock, its unlock confirms nothing, and the others' parts still land. It could confirm for every request that has not ended, at a round trip for each. That was not tried.
+
+**Tests.** `files/late_part` with `own` and `lost`. Both failed before the fix. With `written` it is expected to fail.

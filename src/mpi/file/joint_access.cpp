@@ -36,9 +36,9 @@ struct CommonFacts {
   // Nothing says which rank's lock on a window guards which bytes, so each guards all.
   bool needs_turns() const { return writers > 0 && (is_confirmed(most) || locks_late); }
   // Whether a rank may have come before the grant of a lock that it relies on. One that has a lock
-  // may rely on another's too. If it writes, the turns make it wait.
+  // may rely on another's too. Turns, if there are any, make it wait.
   bool has_guests(int ranks) const {
-    return most != Hold::kNone && ranks > 1 && (least == Hold::kNone || writers == 0);
+    return most != Hold::kNone && ranks > 1 && (least == Hold::kNone || !needs_turns());
   }
 
   bool favours_merging(int ranks) const {
@@ -200,7 +200,11 @@ Routine JointAccess::transfer(Exchange& exchange) {
   CommonFacts all = own_outlook();
   all.refused = !first_error_.good();
   co_await share(exchange, all);
-  if ((may_wait_ || all.writers == 0) && !all.refused && all.has_guests(ranks)) {
+  const bool looks_again = !all.refused && all.has_guests(ranks);
+  if (looks_again && all.locks_late) {
+    // Each rank waits for its own bytes below. The size would take a lock, for which none may wait.
+    if (uncut_) access_->walk = *uncut_;
+  } else if (looks_again && (may_wait_ || all.writers == 0)) {
     if (may_wait_) {
       first_error_.attempt([&] { await_earlier_holders(); });
     } else {

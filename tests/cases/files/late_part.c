@@ -3,6 +3,7 @@
 // must stay.
 //   own   rank 0 has the bytes, and its lock is a shared one on its own window
 //   lost  rank 1 has the bytes. Rank 0 is paused, and loses its exclusive lock
+// With "written" before that, an unlock of another lock has already finished rank 0's part.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <string.h>
@@ -11,7 +12,7 @@
 
 enum { kHolder, kMate, kNext };
 
-static int loses, target, holder;
+static int is_written, loses, target, holder;
 static MPI_Win mutex;
 
 static void cue(int peer) { MPI_Send(0, 0, MPI_INT, peer, 0, MPI_COMM_WORLD); }
@@ -21,8 +22,10 @@ static int write_part(MPI_File file, int rank) {
   MPI_Request request;
   if (rank == kMate) await(kHolder), await(kNext);
   if (rank == kHolder) MPI_Win_lock(loses ? MPI_LOCK_EXCLUSIVE : MPI_LOCK_SHARED, target, 0, mutex);
+  if (rank == kHolder && is_written) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kNext, 0, mutex);
   MPI_File_iwrite_at_all(file, 0, "o", rank == (loses ? kMate : kHolder), MPI_CHAR, &request);
   if (rank == kHolder) {
+    if (is_written) MPI_Win_unlock(kNext, mutex);
     loses ? (void)raise(SIGSTOP) : cue(kNext);
     MPI_Win_unlock(target, mutex), cue(kMate);
   }
@@ -47,6 +50,7 @@ int main(int argc, char** argv) {
   MPI_Comm team;
   MPI_File file;
   loses = strcmp(argv[argc - 1], "lost") == 0, target = loses ? kMate : kHolder, holder = getpid();
+  is_written = argc > 2;
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Bcast(&holder, 1, MPI_INT, kHolder, MPI_COMM_WORLD);
