@@ -82,7 +82,12 @@ std::set<MachineId> MoveChecker::forbidden(std::uint32_t index, std::uint32_t ra
   for (const Failure& each : failures) {
     if (each.is_excused) doubts[each.to_leave] = kItWasExcused;
   }
-  if (failures.back().leaves_no_budget) doubts[failures.back().to_leave] = kLastChance;
+  const Failure& last = failures.back();
+  const auto is_alike = [&](const Failure& each) {
+    return each.cause == last.cause && each.suspect == last.suspect;
+  };
+  if (last.leaves_no_budget || std::ranges::count_if(failures, is_alike) > 1)
+    doubts[last.to_leave] = kLastChance;
   std::set<MachineId> needless;
   std::uint32_t slots = 0;
   for (const Doubt doubt :

@@ -73,15 +73,20 @@ TEST(EnsembleMoves, ALargeMemberKeepsOffTheMachineThatItLeftInLaterRuns) {
   }
 }
 
-TEST(EnsembleMoves, OnlyItsLastRestartTakesAMemberBackToWhereItWasExcused) {
-  Moves member(3, 4, {.restarts = 3});
-  member.start();
-  member.fail(kProgram, 1);
-  for (int kills = 0; kills < 3; ++kills) {
-    EXPECT_EQ(member.start(), Machines({0, 2, 3}));
-    member.fail(kKilled, 3);
+TEST(EnsembleMoves, ASecondKillOrTheLastRestartTakesAMemberBackToWhereItWasExcused) {
+  for (const std::uint32_t restarts : {1U, 5U}) {
+    Moves member(3, 4, {.restarts = restarts});
+    member.start();
+    member.fail(kProgram, 1);
+    for (std::uint32_t kills = 0; kills < std::min(restarts, 2U); ++kills) {
+      EXPECT_EQ(member.start(), Machines({0, 2, 3}));
+      member.fail(kKilled, 3);
+    }
+    for (int run = 0; run < 3; ++run) {
+      EXPECT_EQ(member.start(), Machines({0, 1, 2}));
+      member.stop_and_go_on();
+    }
   }
-  EXPECT_EQ(member.start(), Machines({0, 1, 2}));
 }
 
 TEST(EnsembleMoves, AMemberLeavesTwoMachinesIfItCan) {

@@ -29,7 +29,8 @@ bool Leftovers::any() { return !mortal_children().empty() || has_unlisted_childr
 bool Leftovers::kill_all_but_readers() {
   const std::vector<pid_t> children = mortal_children();
   // Before any kill, on which a reader may close its input.
-  std::ranges::copy_if(children, std::inserter(readers_, readers_.end()), reads_a_pipe);
+  std::ranges::copy_if(children, std::inserter(readers_, readers_.end()),
+                       [](pid_t child) { return reads_a_pipe(child).value_or(false); });
   for (const pid_t child : children) {
     if (!readers_.contains(child)) end(child);
   }

@@ -267,7 +267,7 @@ void StateFolder::find_unrecorded(ensemble::Member& member, std::uint32_t last_r
   const auto note = [&](std::uint32_t number) {
     member.note({.number = number, .run = last_run, .ending = Ending::kStopped}, {});
   };
-  const Strings names = files_.list(member.name);
+  const Strings names = member.failed ? left_of(files_, member.name) : files_.list(member.name);
   for (const std::string& name : names) {
     if (const std::uint32_t number = number_after("", name)) note(number);
     member.prepared = std::max(member.prepared, number_after(kPrepared, name));

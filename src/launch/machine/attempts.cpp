@@ -67,7 +67,8 @@ std::optional<std::string> end_strays(const AttemptSpec& spec, const std::atomic
        clock.advance()) {
     const std::vector<pid_t> strays = marked_children(spec.marks(true));
     if (strays.empty()) break;
-    std::ranges::copy_if(strays, std::inserter(readers, readers.end()), reads_a_pipe);
+    std::ranges::copy_if(strays, std::inserter(readers, readers.end()),
+                         [](pid_t stray) { return reads_a_pipe(stray).value_or(true); });
     for (const pid_t stray : strays) {
       if (readers.contains(stray)) continue;
       if (!name) name = program_name_of(stray);

@@ -132,9 +132,10 @@ std::string parent_folder_of(const std::string& folder) {
   return formatted("/proc/{}", Status(folder).number("PPid"));
 }
 
-bool reads_a_pipe(pid_t pid) {
+std::optional<bool> reads_a_pipe(pid_t pid) {
   struct stat input {};
-  return stat((proc_folder(pid) + "/fd/0").c_str(), &input) == 0 && S_ISFIFO(input.st_mode);
+  if (stat((proc_folder(pid) + "/fd/0").c_str(), &input) == 0) return S_ISFIFO(input.st_mode);
+  return errno == EACCES || errno == EPERM ? std::nullopt : std::optional(false);
 }
 
 std::vector<std::string> arguments_of(pid_t pid) {
@@ -174,6 +175,9 @@ std::optional<int> zombie_status(pid_t pid) {
 
 SignalSet signals_held_off_by_family(pid_t pid) {
   SignalSet all;
+  // Without the kernel's lists of children, a descendant may hold off any that can be.
+  const Fd own_list(open("/proc/thread-self/children", O_RDONLY | O_CLOEXEC));
+  if (!own_list && errno == ENOENT) all.set().reset(SIGKILL - 1);
   for (Strings left{proc_folder(pid)}; !left.empty();) {
     const std::string folder = std::move(left.back());
     left.pop_back();

@@ -27,8 +27,8 @@ enum class Halt : std::uint8_t {
 };
 
 std::string parent_folder_of(const std::string& folder);  // both as from proc_folder()
-// As its standard input.
-bool reads_a_pipe(pid_t pid);
+// As its standard input. Empty if it has another user or group, which hides that.
+std::optional<bool> reads_a_pipe(pid_t pid);
 // Empty once it has ended.
 std::vector<std::string> arguments_of(pid_t pid);
 std::string program_name_of(pid_t pid);

@@ -97,21 +97,29 @@ void Scheduler::set_leading(bool leading) {
   if (!std::exchange(is_leading_, leading) && leading) host_.record_all(history_);
 }
 
-// An excuse stays spent in later runs, so the member must still move. It may have begun to.
+// An excuse stays spent in later runs. So a member that had yet to move must still do so, and one
+// that was stopped elsewhere keeps off the machines that it had left.
 void Scheduler::recall_excuse(std::uint32_t index, std::size_t machines) {
   const Member& member = history_.members[index];
   const Attempt* excused = excused_attempt(member);
-  if (excused == nullptr || excused->run == history_.runs.back().number) return;
-  const Attempt& moved = excused == &member.attempts.back() ? *excused : *std::next(excused);
-  Suspicion::Machines failed_on;
-  Suspicion::Machines left;
-  for (MachineId id = 0; id < machines; ++id) {
-    const std::string name = host_.machine_name(id);
-    if (std::ranges::count(excused->hosts, name) == 0) continue;
-    failed_on.insert(id);
-    if (std::ranges::count(moved.hosts, name) == 0) left.insert(id);
+  const std::uint32_t run = history_.runs.back().number;
+  if (excused == nullptr || excused->run == run) return;
+  std::set<std::string> hosts;
+  const Attempt* last = excused;
+  for (const Attempt& each : member.attempts) {
+    if (each.number < excused->number || each.run == run || each.hosts.empty()) continue;
+    hosts.insert(each.hosts.begin(), each.hosts.end());
+    last = &each;
   }
-  suspicion_.inherit(index, failed_on, left);
+  if (last != excused) {
+    if (last->ending != ensemble::Ending::kStopped) return;
+    for (const std::string& host : last->hosts) hosts.erase(host);
+  }
+  Suspicion::Machines unwanted;
+  for (MachineId id = 0; id < machines; ++id) {
+    if (hosts.contains(host_.machine_name(id))) unwanted.insert(id);
+  }
+  suspicion_.inherit(index, unwanted);
 }
 
 std::vector<AttemptStart> Scheduler::next(const std::vector<MachineOffer>& offers) {

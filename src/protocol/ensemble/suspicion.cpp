@@ -31,14 +31,15 @@ void Suspicion::ended(std::uint32_t member, const AttemptResult& result, bool is
         is_guess && !trail.common.empty() && !trail.common.contains(*result.suspect);
     trail.likeliest = {is_cleared ? *trail.common.begin() : *result.suspect};
     if (is_excused) trail.excused_for = trail.likeliest;
-    trail.is_at_limit = is_at_limit;
+    trail.outweighs_excuse =
+        is_at_limit || std::ranges::count(trail.suspects, trail.suspects.back()) > 1;
   }
 }
 
-void Suspicion::inherit(std::uint32_t member, const Machines& failed_on, const Machines& left) {
+void Suspicion::inherit(std::uint32_t member, const Machines& unwanted) {
   Trail& trail = members_[member];
-  trail.failed_on.insert(failed_on.begin(), failed_on.end());
-  trail.excused_for = left;
+  trail.failed_on.insert(unwanted.begin(), unwanted.end());
+  trail.excused_for = unwanted;
   trail.must_move = true;
 }
 
@@ -50,7 +51,7 @@ auto Suspicion::to_avoid(std::uint32_t member) const -> std::vector<Machines> {
   all.insert(trail.failed_on.begin(), trail.failed_on.end());
   Machines both = trail.excused_for;
   both.insert(trail.likeliest.begin(), trail.likeliest.end());
-  if (trail.is_at_limit) return {all, trail.failed_on, both, trail.likeliest};
+  if (trail.outweighs_excuse) return {all, trail.failed_on, both, trail.likeliest};
   return {all, trail.failed_on, both, trail.excused_for, trail.likeliest};
 }
 

@@ -20,8 +20,8 @@ class Suspicion {
   bool may_be_machines_fault(std::uint32_t member, const AttemptResult& result) const;
   // With `is_at_limit`, the member's budget allows no more such ends.
   void ended(std::uint32_t member, const AttemptResult& result, bool is_excused, bool is_at_limit);
-  // An earlier run excused an attempt on `failed_on`, and the member then kept off `left`.
-  void inherit(std::uint32_t member, const Machines& failed_on, const Machines& left);
+  // For a member that an earlier run has excused.
+  void inherit(std::uint32_t member, const Machines& unwanted);
 
   // What its next attempt must keep off: the first of these that leaves enough slots, if any does.
   std::vector<Machines> to_avoid(std::uint32_t member) const;
@@ -31,10 +31,10 @@ class Suspicion {
     Machines last_on;
     Machines failed_on;
     std::vector<std::pair<AttemptCause, MachineId>> suspects;
-    Machines common;       // to its latest failures, as far back as they have one cause
-    Machines likeliest;    // to have caused the last
-    Machines excused_for;  // another failure like the one there would be final
-    bool is_at_limit = false;
+    Machines common;                // to its latest failures, as far back as they have one cause
+    Machines likeliest;             // to have caused the last
+    Machines excused_for;           // another failure like the one there would be final
+    bool outweighs_excuse = false;  // its last failure came twice, or has used up its budget
     bool must_move = false;
   };
 
