@@ -6,8 +6,8 @@ Found by a tester (a model).
 
 **Cause.** With too few slots to leave all its earlier machines, it left only the last suspect.
 
-**Fix.** It leaves both if it can. Otherwise it keeps off the machine for which it was excused, since one more such failure would be final. Only when the other failures have used up their budget too does it go by the last suspect, because the excused failure may have been chance.
+**Fix.** It leaves both if it can. Otherwise it keeps off the machine for which it was excused, since one more such failure would be final. Only when it has failed twice on another, or that budget is used up too, does it go by the last suspect, because the excused failure may have been chance.
 
-**Cost.** If that failure was chance, and another host keeps killing ranks, a large member uses up its restarts before it moves.
+**Cost.** If that failure was chance, and another host keeps killing ranks, a large member spends two restarts there, and not one. At first it spent them all, as a later tester (a model) showed.
 
 **Tests.** `ensemble/back_to_bad_host`, `EnsembleMoves` among the unit tests, and the simulator's `MoveChecker`.

@@ -11,3 +11,5 @@ Found by a tester (a model).
 **Cost.** None. The next attempt's number still follows the date.
 
 **Test.** `test_an_attempt_that_was_renamed_to_a_number_makes_no_other_folders`.
+
+**Still open.** If a later command has seen the dated folder, and that is removed before the member runs again, all the folders are still made. A later tester (a model) found that. `ensemble/dated_folder_removed` is expected to fail.

@@ -11,3 +11,5 @@ Found by a tester (a model).
 **Cost.** None.
 
 **Test.** `test_a_note_in_a_members_place_does_not_hold_up_the_next_leader`.
+
+A later tester (a model) showed that a note in a failed member's place had every later command refused. That is excused too now (`ensemble/note_for_failed`).

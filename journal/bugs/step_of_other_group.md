@@ -8,6 +8,10 @@ Found by a tester (a model), in two forms.
 
 **Fix.** The mark then comes from `/proc/PID/limits`. If no thread has a list, the engine searches `/proc`, as the agent did already.
 
-**Cost, and what is left.** Nothing changes where the kernel answers. A leftover such as `ssh-agent`, which has another group, now fails its attempt after `--linger`, like any other. One that `hidepid` hides is still not seen.
+**Cost, and what is left.** Nothing changes where the kernel answers. Without its lists, a tester measured 16.5 s for 192 short members on a host with 740 processes, against 4.8 s before. A leftover such as `ssh-agent`, which has another group, now fails its attempt after `--linger`, like any other. One that `hidepid` hides is still not seen, and `ensemble/other_group_hidepid` is expected to fail.
 
 **Tests.** `ensemble/step_of_other_group`, `ensemble/no_children_lists`.
+
+**What the fix broke.** A later tester (a model) found two regressions, both mended.
+A filter of another group was now seen, but its input was not, so `--linger 0` killed it with its monitor. In an ensemble such a process now counts as a filter (`ensemble/filter_of_other_group`).
+And without lists, the engine missed that a wrapper's child catches a signal, so a slow monitor failed its attempt. On such a kernel any signal but `SIGKILL` now counts as one that may be caught, and so passes for the script's own for 5 s (`ensemble/no_lists_own_monitor`).

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.known_issues import KNOWN_ISSUE, require
 from harness.launcher import ROOT
 
 NAMELIST = " &PARM03\n# endTime=5.,\n nIter0=0, nTimeSteps=100,\n pChkptFreq=1.D4,\n &\n"
@@ -75,6 +76,16 @@ def test_mitgcms_normal_end_counts_only_with_a_finite_state(prepare_mitgcm, valu
     Path("1/STDOUT.0000").write_text("%CHECKPOINT  100 0000000100\nExecution ended Normally\n")
     assert run("recipes/mitgcm.py", "check", folder="1").returncode == status
     assert f"from step {start}\n" in prepare_mitgcm(folder="2", previous="1").stdout
+
+
+@KNOWN_ISSUE
+def test_mitgcm_resumes_after_an_early_end_that_was_no_blow_up(prepare_mitgcm):
+    prepare_mitgcm(folder="1")
+    write_pickup("1", 50)
+    Path("1/STDOUT.0000").write_text("%CHECKPOINT  50 0000000050\n")
+    assert run("recipes/mitgcm.py", "check", folder="1").returncode == 1
+    said = prepare_mitgcm(folder="2", previous="1").stdout
+    require("from step 50\n" in said, said)
 
 
 @pytest.mark.parametrize("kind, status", [(0, 0), (4, 1)])

@@ -15,5 +15,6 @@ run > first 2>&1 &
 for _ in {1..1000}; do grep -q 'must start again' first && break; sleep 0.05; done
 if [[ $control ]]; then touch go; else "$BIN/tidelock" stop || exit 2; fi
 wait; cat first; touch go
+[[ $control || ! -e runs/0/2 ]] || result 0 "the member did not have to wait"
 run
 expect "0 2" "$? $(find runs -name 'done' | wc -l)" "(status, done members)"

@@ -5,7 +5,7 @@
 cp -r "$BIN/.." prefix; chmod 777 .; { cat /etc/group; echo project:x:4242:nobody; } > group
 sed 's|^\(nobody:.*:\)[^:]*$|\1/bin/sh|' /etc/passwd > passwd
 cat > model <<'END'
-sg project -c 'touch begun; sleep 3; echo whole > result' > log 2>&1 &
+sg project -c 'touch begun; sleep 20; echo whole > result' > log 2>&1 &
 until [ -e begun ]; do sleep 0.02; done
 END
 setsid -w timeout -k 5 60 unshare -m sh -c 'mount --bind group /etc/group && mount --bind passwd /etc/passwd && mount -t proc -o hidepid=$0 proc /proc &&
