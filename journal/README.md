@@ -177,6 +177,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [shared-cores](shared-cores.md) | Letting tests that mostly wait share cores |
 | [own-cores](own-cores.md) | Giving tests their own cores |
 | [thread-sanitizer](thread-sanitizer.md) | The engine under ThreadSanitizer |
+| [chance-files-and-messages](bugs/chance-files-and-messages.md) | Failures by chance: files, messages and Python |
+| [races_in_spawning_tests](bugs/races_in_spawning_tests.md) | Tests of new ranks that could fail by chance |
 
 ## Reviews
 
@@ -227,6 +229,9 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [testers-of-the-third-landing](checks/testers-of-the-third-landing.md) | Testers of the third landing |
 | [exit-before-init](checks/exit-before-init.md) | An exit before MPI_Init that did not end a job |
 | [testers-of-the-fourth-landing](checks/testers-of-the-fourth-landing.md) | Testers of the fourth landing |
+| [chance-checkpoints-and-slurm](checks/chance-checkpoints-and-slurm.md) | Failures by chance in the tests of checkpoints, the launcher and Slurm |
+| [chance-members-and-signals](checks/chance-members-and-signals.md) | Failures by chance in the tests of members and signals |
+| [margins-of-links](checks/margins-of-links.md) | Failures by chance: the margins of links, machines and health |
 
 ## Bugs
 
@@ -310,6 +315,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [surveyor_rests](bugs/surveyor_rests.md) | An engine could put off its look at new mappings for minutes |
 | [mapped_after_attach](bugs/mapped_after_attach.md) | Shared memory that is mapped into attached addresses is not seen as an alias |
 | [confirm_after_cut](bugs/confirm_after_cut.md) | A write whose flush failed was in no report |
+| [doubt_in_queue](bugs/doubt_in_queue.md) | Ranges are in doubt after a plain kill, if the job fills the path |
 
 ### Window memory and limits
 
@@ -382,6 +388,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [lost_though_on_disk](bugs/lost_though_on_disk.md) | A checkpoint that was on disk was announced as lost |
 | [replaced_after_writing](bugs/replaced_after_writing.md) | A job exited with 0 though its folder had lost the last save |
 | [srun_cancelled](bugs/srun_cancelled.md) | Under srun, scancel lost a save that was on its way to the disk |
+| [released_spare](bugs/released_spare.md) | A spare stays held by a dead leader while that group's survivors compute |
+| [stale_held](bugs/stale_held.md) | MPIX_Comm_replace waits for a stopped group's spare while another is free |
 
 ### Network and membership
 
@@ -522,6 +530,11 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [full_folder](bugs/full_folder.md) | On a full network disk, a late deletion or creation followed the next holder's |
 | [unlock_behind_parked](bugs/unlock_behind_parked.md) | With no fault, an unlock waited for another rank's next MPI call |
 | [unordered_changes](bugs/unordered_changes.md) | Three file changes that a passed lock does not order |
+| [guest_with_lock](bugs/guest_with_lock.md) | A rank did not wait for the lock that another held for it |
+| [ireads_beside_iwrites](bugs/ireads_beside_iwrites.md) | A nonblocking collective read hung beside nonblocking writes |
+| [late_part](bugs/late_part.md) | A part of a nonblocking collective write landed on the next holder's |
+| [starved_iwrite](bugs/starved_iwrite.md) | A loop of tests never ends a nonblocking collective write, if it also uses the file |
+| [three_iwrites](bugs/three_iwrites.md) | Three nonblocking collective writes hung |
 
 ### File locks
 
@@ -741,6 +754,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [slow_look](bugs/slow_look.md) | A filter was killed while the job's reader paused |
 | [agent_dies_with_packer](bugs/agent_dies_with_packer.md) | A local machine was lost with a leftover at work, and the status was 0 |
 | [term_kills_packer](bugs/term_kills_packer.md) | A scheduler's signal cut a leftover's output, and the status was 0 |
+| [filter_after_monitor](bugs/filter_after_monitor.md) | A filter was killed with its monitor |
+| [warning_kills_packer](bugs/warning_kills_packer.md) | A scheduler's warning killed a background step, and the member was done |
 
 ### The `tidelock` command and events
 
@@ -819,6 +834,20 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [linked_member](bugs/linked_member.md) | One member's link to another file system closed every machine |
 | [sample_on_scratch](bugs/sample_on_scratch.md) | The manual's prepare command found no restart file on scratch space |
 | [warned_prepare](bugs/warned_prepare.md) | A scheduler's warning during a prepare command failed the member |
+| [back_to_bad_host](bugs/back_to_bad_host.md) | One killed rank sent a member back to its bad host |
+| [bad_host_next_run](bugs/bad_host_next_run.md) | A bad host failed a member in the next run |
+| [check_links_member](bugs/check_links_member.md) | A check that moves its member to another file system fails it |
+| [check_protects_member](bugs/check_protects_member.md) | A check that write-protects its member's folder ends the run |
+| [dated_attempt](bugs/dated_attempt.md) | An attempt that was renamed to a date made millions of folders |
+| [first_host_unmounted](bugs/first_host_unmounted.md) | The run ends when its first host loses the folder |
+| [full_disk_gzip](bugs/full_disk_gzip.md) | A full disk fails a member whose tool tidies up |
+| [idle_behind_failures](bugs/idle_behind_failures.md) | Machines stood idle behind sixteen failed members |
+| [mitgcm_early_end](bugs/mitgcm_early_end.md) | MITgcm's recipe takes any early end for a blow-up |
+| [note_then_crash](bugs/note_then_crash.md) | A note in an archived member's place ended the run |
+| [old_kernel_death](bugs/old_kernel_death.md) | Before Linux 6.15, a model's late death under a script goes unseen |
+| [stalling_host](bugs/stalling_host.md) | A host on which a rank hung failed a large member |
+| [step_of_other_group](bugs/step_of_other_group.md) | A member was done without a step that the engine could not see |
+| [unloadable](bugs/unloadable.md) | A missing shared library fails every member |
 
 ### The guide and the ensemble
 
