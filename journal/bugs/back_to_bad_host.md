@@ -11,3 +11,6 @@ Found by a tester (a model).
 **Cost.** If that failure was chance, and another host keeps killing ranks, a large member spends two restarts there, and not one. At first it spent them all, as a later tester (a model) showed.
 
 **Tests.** `ensemble/back_to_bad_host`, `EnsembleMoves` among the unit tests, and the simulator's `MoveChecker`.
+
+**Against the old rule.** Both schedulers were given the same 20,000 random scripts for one member on up to six machines, with at most one bad host, chance failures and stops. The member was done only under the new rule in 1,886, and only under the old in 80.
+Each of those 80 had a chance failure, which makes a healthy machine suspect. No rule can tell that from a lasting fault.

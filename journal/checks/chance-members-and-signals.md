@@ -5,7 +5,7 @@ About 1,200 runs on busy cores, with a library that holds up random threads, sho
 
 | Test | The chance | Change |
 |---|---|---|
-| `signals/term_by_two_names` | An expected failure. It would have held if neither rank ran between its two signals, which the kernel then merges. That did not happen in 200 runs | It waits until both have taken the first |
+| `signals/term_by_two_names` | An expected failure. It would have held if neither rank ran between its two signals, which the kernel then merges. That did not happen in 200 runs | It waits until both have taken the first. A tester (a model) added that the second had only 1.5 s to come. It now has 20 s |
 | `signals/suspend_wrapped` | The ranks had 1 s to stop | It waits for that, and they must still be stopped 1 s later |
 | `ensemble/same_key` | It assumed that the command with a lead of 1 s gets the folder | Either may, and the other must be refused |
 | `ensemble/bad_host` | It drew a fixed port at random | The system chooses |

@@ -1,4 +1,4 @@
-// Counts the SIGTERMs that come within LISTEN_MS of the first.
+// Waits for a second SIGTERM until LISTEN_MS after the first, and notes how many came.
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -17,7 +17,7 @@ int main(void) {
   MPI_Barrier(MPI_COMM_WORLD);
   fclose(fopen("running", "w"));
   for (int i = 0; i < 500 && !terms; ++i) usleep(10000);
-  for (int i = 0; i < LISTEN_MS / 10; ++i) usleep(10000);
+  for (int i = 0; i < LISTEN_MS / 10 && terms < 2; ++i) usleep(10000);
   FILE* out = fopen("terms", "a");
   fprintf(out, "%d\n", terms);
   fclose(out);
