@@ -32,5 +32,6 @@ Private memory in place of private memory is still rolled back, as it always was
 ## A tile in place of a reported one
 
 A tester (a model) swapped the tiles only after the report was made. The new tile had a saved put of the same value, so the digest saw no change, and the rollback undid that put.
-Shared memory that is attached over watched bytes now spoils their report, unless it is the remembered tile with the same bounds. While a digest is still being taken, any such attachment within the reports' interval does. That costs a look-up for each attachment under an open report.
+Shared memory that is attached over watched bytes now spoils their report, unless it is the only tile that is remembered there. While a digest is still being taken, any such attachment within the reports' interval does. That costs a look-up for each attachment under an open report.
 `reports/handed_tile-swapped` fails without it, and `returned` shows that the same tile can come back.
+The first form wanted the same bounds too. The next tester (a model) showed that it refused a tile that came back longer (`grown`), and accepted one from an earlier report in place of a later report's.

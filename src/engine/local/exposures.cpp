@@ -63,7 +63,15 @@ bool Exposures::Window::are_remembered(const Stretch& addresses) const {
   return std::all_of(
       mine_.lower_bound(addresses.begin), mine_.lower_bound(addresses.end), [&](const auto& each) {
         const auto& [place, part] = *each.second;
-        return remembered_.contains({part.addresses.begin, part.addresses.end, place});
+        auto earlier =
+            std::make_reverse_iterator(remembered_.lower_bound({part.addresses.end, 0, {}}));
+        const auto first = earlier;
+        for (; earlier != remembered_.rend(); ++earlier) {
+          const auto& [begin, end, its_place] = earlier->first;
+          if (end <= part.addresses.begin) break;
+          if (its_place + (part.addresses.begin - begin) != place) return false;
+        }
+        return earlier != first;
       });
 }
 

@@ -69,7 +69,7 @@ class Exposures::Window {
   // Bytes that are remembered still meet those that are added, to this window or another.
   void remove(const Stretch& addresses, bool remember = false);
   void forget_remembered();
-  // Whether all that it has at these addresses was there before, just as it is now.
+  // Whether each part at these addresses meets remembered bytes, and only its own.
   bool are_remembered(const Stretch& addresses) const;
   bool has_some_of(const Stretch& addresses) const {
     const auto first = mine_.lower_bound(addresses.begin);

@@ -51,6 +51,12 @@ bool is_write_protected(pid_t thread, const Stretch& addresses) {
   return false;
 }
 
+Fd open_mappings(const std::string& folder) {
+  Fd maps(open((folder + "/maps").c_str(), O_RDONLY | O_CLOEXEC));
+  if (!MappingQuery{.filter = MappingQuery::kOrNext}.ask(maps)) maps.reset();
+  return maps;
+}
+
 bool FilePages::survey(const std::string& folder) {
   parts_.clear();
   shared_.clear();
@@ -71,15 +77,14 @@ bool FilePages::survey(const std::string& folder) {
 }
 
 std::vector<FilePages::Shared> FilePages::ask_for_shared(
-    const std::string& folder, const std::function<Stretch(std::int64_t)>& next) {
-  const Fd maps(open((folder + "/maps").c_str(), O_RDONLY | O_CLOEXEC));
+    const Fd& maps, const std::function<Stretch(std::int64_t)>& next) {
   std::vector<Shared> found;
-  MappingQuery query{.filter = MappingQuery::kShared | MappingQuery::kOrNext};
+  MappingQuery query{.filter = MappingQuery::kOrNext};
   for (Stretch mapped{0, 0}, wanted; !(wanted = next(mapped.end)).empty();) {
     query.address = std::max(wanted.begin, mapped.end);
     if (!query.ask(maps)) break;
     mapped = {static_cast<std::int64_t>(query.begin), static_cast<std::int64_t>(query.end)};
-    if (!next(mapped.begin).meets(mapped)) continue;
+    if ((query.flags & MappingQuery::kShared) == 0 || !next(mapped.begin).meets(mapped)) continue;
     found.push_back({mapped,
                      {makedev(query.device_major, query.device_minor), query.inode,
                       static_cast<std::int64_t>(query.offset)}});

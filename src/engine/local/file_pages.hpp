@@ -11,12 +11,16 @@
 #include <string>
 #include <vector>
 
+#include "base/fd.hpp"
 #include "engine/local/exposures.hpp"
 
 namespace tidelock::engine {
 
 // Whether any of the addresses is mapped, but not for writing. Reads /proc.
 bool is_write_protected(pid_t thread, const Stretch& addresses);
+
+// For ask_for_shared(). It is closed if the thread has ended, or before Linux 6.11.
+Fd open_mappings(const std::string& folder);
 
 class FilePages {
  public:
@@ -31,8 +35,8 @@ class FilePages {
   // ended.
   bool survey(const std::string& folder);
   // The shared mappings that meet the stretches of `next`, which gives the first that ends after an
-  // address. It asks about no others, and finds none before Linux 6.11.
-  static std::vector<Shared> ask_for_shared(const std::string& folder,
+  // address. It asks about no others.
+  static std::vector<Shared> ask_for_shared(const Fd& maps,
                                             const std::function<Stretch(std::int64_t)>& next);
   // Takes over what that one found on disks.
   void copy_files_of(const FilePages& other) { parts_ = other.parts_; }

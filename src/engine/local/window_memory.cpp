@@ -164,14 +164,17 @@ Stretch ProcessMemory::surveyed_from(std::int64_t address) const {
   return address < all.end ? all : Stretch();
 }
 
-void ProcessMemory::look_again() {
+void ProcessMemory::look_again(std::shared_ptr<void>& for_rank) {
   look_for_aliases();
   if (surveyed_from(0).empty()) return;
-  std::vector<FilePages::Shared> found;
-  read_mappings([&](const std::string& folder) {
-    found = FilePages::ask_for_shared(folder, std::bind_front(&ProcessMemory::surveyed_from, this));
-    return !found.empty();  // or else the thread may have ended
-  });
+  if (!for_rank) {
+    const auto maps = std::make_shared<Fd>();
+    read_mappings([&](const std::string& folder) { return bool{*maps = open_mappings(folder)}; });
+    for_rank = maps;
+  }
+  const auto found =
+      FilePages::ask_for_shared(*std::static_pointer_cast<Fd>(for_rank),
+                                std::bind_front(&ProcessMemory::surveyed_from, this));
   has_attached({});  // the addresses of a region that has been detached may be in other use
   for (const auto& [mapped, place] : found) {
     // The library maps the arena wherever it likes, even within a region that spans all addresses.

@@ -56,7 +56,7 @@ class ProcessMemory : public protocol::Memory {
 
   bool is_exposed_elsewhere() const override { return exposed_.has_met_another(); }
   bool may_have_aliases() override { return exposed_.may_meet_another(); }
-  void look_again() override;
+  void look_again(std::shared_ptr<void>& for_rank) override;
   bool may_stall() override { return files_.meet(address_, end_); }
   bool is_at_hand(std::span<const Run> runs, bool writes) override;
   Result read(std::span<const Run> runs, std::byte* packed) override;

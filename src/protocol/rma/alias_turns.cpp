@@ -20,8 +20,9 @@ void Server::look_for_aliases() {
 }
 
 void Server::look_again() {
+  std::shared_ptr<void> for_rank;
   for (auto& [key, target] : targets_) {
-    if (!target.lost) target.memory->look_again();
+    if (!target.lost) target.memory->look_again(for_rank);
   }
 }
 
@@ -29,7 +30,7 @@ void Server::look_again() {
 bool Server::knows_aliases(Target& target, Answer& answer) {
   if (target.ledger.reports().empty()) return true;
   Memory& memory = *target.memory;
-  if (answer.look == 0) memory.look_again();
+  if (std::shared_ptr<void> for_rank; answer.look == 0) memory.look_again(for_rank);
   if (!memory.may_have_aliases() || memory.is_exposed_elsewhere()) return true;
   if (host_.aliases().were_looked_for(answer.look)) return true;
   defer(target);

@@ -63,7 +63,8 @@ class Memory {
   // They are all known once every window has had this call.
   virtual void look_for_aliases() {}
   // Also finds those that the program has mapped at addresses which the window already had.
-  virtual void look_again() { look_for_aliases(); }
+  // Calls in a row for one rank's windows share `for_rank`, which starts empty.
+  virtual void look_again(std::shared_ptr<void>& /*for_rank*/) { look_for_aliases(); }
 
   // Whether these bytes are known to be zeros that take no memory, as they would once read.
   virtual bool is_hole(std::int64_t /*offset*/, std::int64_t /*length*/) const { return false; }

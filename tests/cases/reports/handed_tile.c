@@ -16,6 +16,8 @@
 //             refused
 //   swapped   Once the report is made, a tile in which the neighbour has put the same value takes
 //             the address. The ranges must be refused
+//   grown     Once it is made, the tile goes, and comes back a page longer. The range must have
+//             flags 0
 //   returned  Once it is made, the tile goes and comes back, and another comes and goes below it,
 //             as in "between". The range must have flags 0
 #include <fcntl.h>
@@ -136,6 +138,9 @@ int main(int argc, char** argv) {
   } else if (rank == kTarget && is("replaced")) {
     tile = mmap(NULL, kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     MPI_Win_attach(win, tile, kPage);
+  } else if (rank == kTarget && is("grown")) {
+    tile = mmap(NULL, 2L * kPage, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    MPI_Win_attach(win, tile, kPage);
   } else if (rank == kTarget) {
     tile = below != 0 ? take_above(below) : take(1, NULL);
   }
@@ -152,10 +157,12 @@ int main(int argc, char** argv) {
   if (is_flushed) MPI_Barrier(MPI_COMM_WORLD), put_and_await(tile, place, 1);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == kOrigin) raise(SIGKILL);
-  if (is_redone || is("swapped") || is("returned")) {
+  if (is_redone || is("swapped") || is("returned") || is("grown")) {
     if (rank == kTarget) hear(kOrigin), lock(kTarget), MPI_Win_unlock(kTarget, win);
     if (is_redone) {
       lend_and_redo(tile);
+    } else if (rank == kTarget && is("grown")) {
+      MPI_Win_detach(win, tile), MPI_Win_attach(win, tile, 2L * kPage);
     } else if (rank == kTarget) {
       MPI_Win_detach(win, tile), take(is("swapped") ? 0 : 1, tile);
       if (is("returned")) come_and_go(tile - 2L * kPage / sizeof(long));
