@@ -21,6 +21,7 @@ A count on shared memory now waits for a round of the machine's servers even aft
 
 **A regression,** which a tester (a model) found. The first form opened the rank's mappings for each window, and had the kernel seek the next shared one, however far beyond the window. With 1,000 windows and 30,000 mappings in each of four ranks, one count made a healthy machine unreachable.
 A rank's windows now share one descriptor, and a window asks only about the mappings that it meets. With 32,000 windows on a machine a count takes 0.04 s, where the first form took 0.37 s and the code before it 0.1 ms. The table's last figure became 0.39 ms. The time still grows with the mappings that windows cover.
+The same tester found that ranks which attach all their addresses got `MPIX_RANGE_DIRECT` once `iconv_open` had mapped its cache in each. Mappings that cannot be written are now left out. Only that tester's program checked this.
 
 **Tests.** `reports/attached_alias` with `reserved`, `replaced` and `late`, and `reports/many_mappings`.
 

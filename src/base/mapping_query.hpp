@@ -12,6 +12,7 @@ namespace tidelock {
 
 // PROCMAP_QUERY and the start of its structure, which older headers lack.
 struct MappingQuery {
+  static constexpr std::uint64_t kWritable = 2;
   static constexpr std::uint64_t kShared = 8;
   static constexpr std::uint64_t kOrNext = 16;  // a filter: if none is at the address
 

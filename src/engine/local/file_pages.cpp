@@ -79,12 +79,13 @@ bool FilePages::survey(const std::string& folder) {
 std::vector<FilePages::Shared> FilePages::ask_for_shared(
     const Fd& maps, const std::function<Stretch(std::int64_t)>& next) {
   std::vector<Shared> found;
+  constexpr std::uint64_t kBoth = MappingQuery::kShared | MappingQuery::kWritable;
   MappingQuery query{.filter = MappingQuery::kOrNext};
   for (Stretch mapped{0, 0}, wanted; !(wanted = next(mapped.end)).empty();) {
     query.address = std::max(wanted.begin, mapped.end);
     if (!query.ask(maps)) break;
     mapped = {static_cast<std::int64_t>(query.begin), static_cast<std::int64_t>(query.end)};
-    if ((query.flags & MappingQuery::kShared) == 0 || !next(mapped.begin).meets(mapped)) continue;
+    if ((query.flags & kBoth) != kBoth || !next(mapped.begin).meets(mapped)) continue;
     found.push_back({mapped,
                      {makedev(query.device_major, query.device_minor), query.inode,
                       static_cast<std::int64_t>(query.offset)}});

@@ -34,8 +34,8 @@ class FilePages {
   // Reads a thread's folder in /proc. Returns whether it could, which it cannot once that has
   // ended.
   bool survey(const std::string& folder);
-  // The shared mappings that meet the stretches of `next`, which gives the first that ends after an
-  // address. It asks about no others.
+  // The shared, writable mappings that meet the stretches of `next`, which gives the first that
+  // ends after an address. It asks about no others.
   static std::vector<Shared> ask_for_shared(const Fd& maps,
                                             const std::function<Stretch(std::int64_t)>& next);
   // Takes over what that one found on disks.
