@@ -13,7 +13,7 @@ TIDELOCK_SRUN_OPTIONS="--checkpoint-dir $W/saves" at 1 srun -Q --mpi=pmi2 --no-k
 await_file saved && at 1 scancel 1 || exit 2
 while [[ $(pgrep -x saver) ]]; do sleep 0.1; done
 # The disk goes on when the job has ended, or has plainly waited for it.
-for _ in $(seq 50); do kill -0 $job 2> /dev/null && sleep 0.1; done
+for _ in $(seq 150); do kill -0 $job 2> /dev/null && sleep 0.1; done
 rm stuck; wait $job; status=$?
 step=$("$BIN/tidelock" checkpoints saves | awk '/^"a".*whole/ {print $2}')
 result srun_wrapper_cancelled $((step == 2 && status != 0)) "status=$status step_on_disk=${step:-none}"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The first component of a heterogeneous job reaches its time limit before the second. All ranks must
-# get the 5 s that they need to save. control: both reach it. Slurm looks at limits every 30 s.
+# get the 15 s that they need to save. control: both reach it. Slurm looks at limits every 30 s.
 HERE=$(dirname "$(realpath "$0")") LAB_LIMIT=120; . "$HERE/../lib/lab.sh"; . "$HERE/../lib/slurm_site.sh"
 slurm 2
 cat > model.c <<'END'
@@ -16,7 +16,7 @@ int main(void) {
   MPI_Barrier(MPI_COMM_WORLD);
   fclose(fopen("running", "w"));
   while (!is_told) usleep(10000);
-  for (int naps = 0; naps < 50; ++naps) usleep(100000);
+  for (int naps = 0; naps < 150; ++naps) usleep(100000);
   FILE* file = fopen("saves", "a");
   fputs("saved\n", file), fclose(file);
   return MPI_Finalize();
