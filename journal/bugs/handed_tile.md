@@ -35,3 +35,5 @@ A tester (a model) swapped the tiles only after the report was made. The new til
 Shared memory that is attached over watched bytes now spoils their report, unless it is the only tile that is remembered there. While a digest is still being taken, any such attachment within the reports' interval does. That costs a look-up for each attachment under an open report.
 `reports/handed_tile-swapped` fails without it, and `returned` shows that the same tile can come back.
 The first form wanted the same bounds too. The next tester (a model) showed that it refused a tile that came back longer (`grown`), and accepted one from an earlier report in place of a later report's.
+
+Two cases stay **open**, with no test. A tile that comes back longer, over a reported private page with the same value, is still rolled back. And with two reports open, a tile that returns to an address which another tile had before is refused for no need.
