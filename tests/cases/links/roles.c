@@ -3,6 +3,7 @@
 //   put,get shared epochs of BYTES at TARGET     send  a message of BYTES every 10 ms
 //   stream  a put every 10 ms under LOCKED       recv  takes such messages
 //   wait    asks for TARGET's exclusive lock on the second window
+// A rank does not begin while there is a file "hold.RANK".
 // Times are since the file "fault" was made.
 #include <mpi-ext.h>
 #include <mpi.h>
@@ -25,7 +26,7 @@ static double since_fault(void) {
 
 int main(int argc, char** argv) {
   int rank, target = 0, bytes = 0, locked = -1, error = 0, rounds = 0;
-  char *base, kind[16];
+  char *base, kind[16], hold[16];
   MPI_Win bulk, guarded;
   MPI_Init(&argc, &argv);
   setvbuf(stdout, 0, _IOLBF, 0);
@@ -42,7 +43,8 @@ int main(int argc, char** argv) {
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, locked, 0, guarded), MPI_Win_flush(locked, guarded);
   MPI_Barrier(MPI_COMM_WORLD);
   sleep(1), puts("ready");
-  while (access("go", F_OK)) usleep(10000);
+  sprintf(hold, "hold.%d", rank);
+  while (access("go", F_OK) || !access(hold, F_OK)) usleep(10000);
 
   double longest = 0;
   while (!error && access("stop", F_OK)) {
