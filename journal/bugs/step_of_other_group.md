@@ -13,5 +13,7 @@ Found by a tester (a model), in two forms.
 **Tests.** `ensemble/step_of_other_group`, `ensemble/no_children_lists`.
 
 **What the fix broke.** A later tester (a model) found two regressions, both mended.
-A filter of another group was now seen, but its input was not, so `--linger 0` killed it with its monitor. In an ensemble such a process now counts as a filter (`ensemble/filter_of_other_group`).
+A filter of another group was now seen, but its input was not, so `--linger 0` killed it with its monitor. In an ensemble such a process now gets a filter's 2 s (`ensemble/filter_of_other_group`).
+That in turn killed a filter together with a monitor whose input is hidden, as another tester (a model) showed. So known filters get 2 s more after such a process is killed (`ensemble/undumpable_monitor`, `ensemble/monitor_of_other_group`). If both are hidden, they are still killed together.
 And without lists, the engine missed that a wrapper's child catches a signal, so a slow monitor failed its attempt. On such a kernel any signal but `SIGKILL` now counts as one that may be caught, and so passes for the script's own for 5 s (`ensemble/no_lists_own_monitor`).
+The price is that an outside signal in that time goes unnoticed there, and `ensemble/no_lists_step_killed` is expected to fail. To search `/proc` for each leftover's children would hold up the engine's own thread.

@@ -58,19 +58,28 @@ void require_programs(const AttemptSpec& spec, const std::string& command) {
                   *missed, origin));
 }
 
-// A filter can finish only once the others, which may hold its pipe open, are gone. Returns the
-// name of one that was killed.
+// A filter can finish only once the others, which may hold its pipe open, are gone. One whose
+// input is hidden may be either, so it has a turn between. Returns the name of one that was killed.
 std::optional<std::string> end_strays(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
   std::optional<std::string> name;
   std::set<pid_t> readers;  // found before any kill, on which one may close its input
-  for (RunningClock clock(read_clock, 1s); !is_killed && clock.running() < kTimeForFilters;
-       clock.advance()) {
+  Time limit = kTimeForFilters;
+  for (RunningClock clock(read_clock, 1s); !is_killed; clock.advance()) {
     const std::vector<pid_t> strays = marked_children(spec.marks(true));
-    if (strays.empty()) break;
-    std::ranges::copy_if(strays, std::inserter(readers, readers.end()),
-                         [](pid_t stray) { return reads_a_pipe(stray).value_or(true); });
+    std::vector<pid_t> others;
     for (const pid_t stray : strays) {
-      if (readers.contains(stray)) continue;
+      const std::optional<bool> reads = readers.contains(stray) ? true : reads_a_pipe(stray);
+      if (reads.value_or(false)) {
+        readers.insert(stray);
+      } else if (reads.has_value()) {
+        others.push_back(stray);
+      } else if (clock.running() >= kTimeForFilters) {
+        others.push_back(stray);
+        limit = 2 * kTimeForFilters;
+      }
+    }
+    if (strays.empty() || clock.running() >= limit) break;
+    for (const pid_t stray : others) {
       if (!name) name = program_name_of(stray);
       kill(stray, SIGKILL);
     }
