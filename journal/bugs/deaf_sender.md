@@ -15,3 +15,11 @@ On crowded cores it needed no added delay. Once, with two bad hosts of six, all 
 - The bad host must be full at the verdict. It sends up to 800 KB a second. In single runs, 250 and 400 were enough, and 130 was not.
 - The third host's put begins about 3 s before the messages. When both began at once, and `--expel-after` was 15, the right host went.
 - The right host must go in three jobs in a row. The first wrong verdict ends the case.
+
+The case failed in 12 of 12 runs, one of them on a single core with threads delayed at random. Its control held in its one run.
+
+**An attempt, not adopted.** [The patch](../paths/full-before-complaint.patch) gives the free grade only to a machine that was already full when the complaint was heard.
+With it the case held in one run, which is three jobs. So did the three `links/full_blamed` cases, once each, and 68 unit tests of stalls and membership. The simulator and the other cases with full links were not run, and such cases undid the black hole's fix.
+By reading, it leaves out a bad host that seems full before the complaint, as it may under a steady load. And a healthy machine whose path fills just after a complaint loses its protection.
+
+**Not tried:** that a path is not full while its soundings come back in time. They also do so behind a short queue that is really full.
