@@ -232,6 +232,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [chance-checkpoints-and-slurm](checks/chance-checkpoints-and-slurm.md) | Failures by chance in the tests of checkpoints, the launcher and Slurm |
 | [chance-members-and-signals](checks/chance-members-and-signals.md) | Failures by chance in the tests of members and signals |
 | [margins-of-links](checks/margins-of-links.md) | Failures by chance: the margins of links, machines and health |
+| [testers-of-the-fifth-landing](checks/testers-of-the-fifth-landing.md) | Testers of the fifth landing |
 
 ## Bugs
 
@@ -870,6 +871,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 
 | Subject | Patch | What it has | Entry |
 |---|---|---|---|
+| Membership | [full-before-complaint](paths/full-before-complaint.patch) | A free grade only for a machine that was full before the complaint | [deaf_sender](bugs/deaf_sender.md) |
 | Within a machine | [local-bounds](paths/local-bounds.patch) | The programs that timed bare copies | [gate-steps](gate-steps.md) |
 | | [stepped-writes](paths/stepped-writes.patch) | Writes in steps | [single-stores](single-stores.md) |
 | | [regain-gate](paths/regain-gate.patch) | A thread waits for another thread to finish its sync | [wide-sweep](wide-sweep.md) |
