@@ -1,7 +1,6 @@
 #include "mpi/file/write_turns.hpp"
 
 #include <algorithm>
-#include <set>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -13,9 +12,9 @@ namespace {
 
 using collective::Routine;
 
-// Those that have locked their bytes in this turn, or are stuck. Never destroyed, as requests may
-// outlive it.
+// Those that have locked their bytes in this turn. Never destroyed, as requests may outlive it.
 auto& lockers = *new std::set<const WriteTurns*>;
+auto& stuck_writes = *new std::set<const WriteTurns*>;
 
 // The ranks wait by meeting again and again. The naps are short, since input may be waiting.
 void nap(int meetings_in_vain) {
@@ -36,11 +35,11 @@ struct WriteTurns::Meeting {
   bool has_lock = false;
 };
 
-WriteTurns::~WriteTurns() { lockers.erase(this); }
+WriteTurns::~WriteTurns() { lockers.erase(this), stuck_writes.erase(this); }
 
 // The order is the same at every rank, so the earliest call waits nowhere.
-bool WriteTurns::is_behind_none() const {
-  return std::ranges::none_of(lockers, [this](const WriteTurns* other) {
+bool WriteTurns::is_first_of(const std::set<const WriteTurns*>& others) const {
+  return std::ranges::none_of(others, [this](const WriteTurns* other) {
     return &other->access_.storage == &access_.storage &&
            other->exchange_.sequence() < exchange_.sequence();
   });
@@ -87,20 +86,22 @@ Routine WriteTurns::run(ByteSpan bytes, std::function<void()> write) {
     is_due = false;
   };
   const std::function<bool()> may_meet = [&] {
-    return !is_due || is_behind_none() || access_.storage.waiters > 0;
+    return !is_due || is_first_of(lockers) || access_.storage.waiters > 0;
   };
   std::optional<Waiter> stuck;
   for (int in_vain = 0;; nap(in_vain++)) {
     co_await exchange_.until(may_meet);
-    const bool tries = is_due && is_behind_none();
+    const bool tries = is_due && is_first_of(lockers);
     bool has_lock = false;
     first_error_.attempt([&] { has_lock = tries && guard_->try_and_park(); });
-    if (stuck && (has_lock || !tries)) stuck.reset(), lockers.erase(this);
+    if (has_lock || !tries) stuck.reset(), stuck_writes.erase(this);
+    const bool has_failed = tries && !has_lock;
     // With nothing to confirm, no lock is kept while the program is outside the library.
     if (!anyone_confirms_ && std::exchange(has_lock, false)) {
       first_error_.attempt(refuse_if_known_replaced);
       use_lock();
     }
+    has_lock = has_lock && is_first_of(stuck_writes);
     if (has_lock) {
       lockers.insert(this);
     } else {
@@ -110,16 +111,16 @@ Routine WriteTurns::run(ByteSpan bytes, std::function<void()> write) {
     co_await meet(meeting);
     if (!first_error_.good() || !meeting.is_due) break;
     if (!meeting.has_lock) {
-      if (tries && is_due && !stuck) stuck.emplace(access_.storage), lockers.insert(this);
+      if (has_failed && is_due && !stuck) stuck.emplace(access_.storage), stuck_writes.insert(this);
       continue;
     }
     in_vain = 0;
     co_await confirm();
     if (has_lock) use_lock();
     guard_->release();
-    if (!stuck) lockers.erase(this);
+    lockers.erase(this);
   }
-  lockers.erase(this);
+  lockers.erase(this), stuck_writes.erase(this);
   guard_.reset();
 }
 

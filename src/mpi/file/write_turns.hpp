@@ -8,8 +8,11 @@
 // or each would take it from the other for ever. But a blocking call or a read takes it from the
 // earlier one, and may need what another rank has locked for the later one. Beside that, the later
 // call goes on meeting, with no lock. So it does beside an earlier write that is stuck: one that
-// has tried for its bytes in a turn in which no rank got any.
+// has tried for its bytes in a turn in which no rank got any. Later ones still try, so that they
+// are refused in time, but keep no lock until that one has its own.
 #pragma once
+
+#include <set>
 
 #include "mpi/collective/exchange.hpp"
 #include "mpi/file/access.hpp"
@@ -46,7 +49,7 @@ class WriteTurns final : message::Task {
   collective::Routine meet(Meeting& meeting);
   collective::Routine confirm();
   void advance() override;
-  bool is_behind_none() const;
+  bool is_first_of(const std::set<const WriteTurns*>& others) const;
 
   collective::Exchange& exchange_;
   const Access& access_;
