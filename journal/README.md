@@ -179,6 +179,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [thread-sanitizer](thread-sanitizer.md) | The engine under ThreadSanitizer |
 | [chance-files-and-messages](bugs/chance-files-and-messages.md) | Failures by chance: files, messages and Python |
 | [races_in_spawning_tests](bugs/races_in_spawning_tests.md) | Tests of new ranks that could fail by chance |
+| [empty_machine_race](bugs/empty_machine_race.md) | A save outran the stop of its machine in a test |
 
 ## Reviews
 
@@ -391,6 +392,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [srun_cancelled](bugs/srun_cancelled.md) | Under srun, scancel lost a save that was on its way to the disk |
 | [released_spare](bugs/released_spare.md) | A spare stays held by a dead leader while that group's survivors compute |
 | [stale_held](bugs/stale_held.md) | MPIX_Comm_replace waits for a stopped group's spare while another is free |
+| [old_sync](bugs/old_sync.md) | A sync denies a checkpoint that is whole on disk |
 
 ### Network and membership
 
@@ -536,6 +538,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [late_part](bugs/late_part.md) | A part of a nonblocking collective write landed on the next holder's |
 | [starved_iwrite](bugs/starved_iwrite.md) | A loop of tests never ends a nonblocking collective write, if it also uses the file |
 | [three_iwrites](bugs/three_iwrites.md) | Three nonblocking collective writes hung |
+| [threads_beside_turns](bugs/threads_beside_turns.md) | A thread's unlock can stall beside another thread's nonblocking collective write |
 
 ### File locks
 
@@ -872,6 +875,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | Subject | Patch | What it has | Entry |
 |---|---|---|---|
 | Membership | [full-before-complaint](paths/full-before-complaint.patch) | A free grade only for a machine that was full before the complaint | [deaf_sender](bugs/deaf_sender.md) |
+| Testing | [last-cases](paths/last-cases.patch) | Expected failures and restored bounds that wait for a green run | [small_rack_saves_by_chance](bugs/small_rack_saves_by_chance.md) |
 | Within a machine | [local-bounds](paths/local-bounds.patch) | The programs that timed bare copies | [gate-steps](gate-steps.md) |
 | | [stepped-writes](paths/stepped-writes.patch) | Writes in steps | [single-stores](single-stores.md) |
 | | [regain-gate](paths/regain-gate.patch) | A thread waits for another thread to finish its sync | [wide-sweep](wide-sweep.md) |

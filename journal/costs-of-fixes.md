@@ -123,3 +123,30 @@ The later fixes touch only revocations, attachments of shared memory, signals an
 
 The ensemble's rate follows the time that the host took away, which was 0.2 to 10.6 s a run. In the three runs of the new code that lost under 1.5 s it was 291, 276 and 328, and in the three such runs of the old code 290, 296 and 288.
 In the disturbed runs it was 215 to 252 for the new code, and 261 to 300 for the old. So a quiet host shows no cost, but the new code may suffer more from a busy one. These runs do not settle that.
+
+## At `2aa3292d`, five runs each
+
+This is the last change to the product. The host took cores away in the last pair of runs, which is in italics.
+
+| Workload, ranks/machines | Before | After | Ratio of medians |
+|---|--:|--:|--:|
+| The ensemble, 16/4 | 319, 326, 301, 325, *79* | 318, 312, 309, 348, *154* | 0.98 |
+| `halo`, 16/4 | 592, 639, 605, 724, *198* | 611, 618, 634, 692, *387* | 1.02 |
+| `queue-atomic`, 16/4 | 139, 153, 137, 157, *120* | 148, 129, 139, 170, *110* | 1.00 |
+| `queue-get-put`, 16/4 | 82, 81, 85, 95, *73* | 86, 81, 92, 85, *9.2* | 1.03 |
+| `halo`, 16/1 | 3,276, 3,171, 3,387, 3,830, *2,452* | 2,690, 2,325, 3,059, 1,512, *2,234* | 0.71 |
+| `lock-put`, 16/1 | 9,059, 9,545, 9,369, 9,551, *9,483* | 8,558, 8,220, 8,640, 6,155, *5,934* | 0.87 |
+
+Across machines the round cost nothing that these runs can show. Within one machine, halos lost about three tenths, and single puts an eighth.
+
+The last fixes to files were timed against `6eb4c961`, three runs each. Six ranks on three machines wrote and read interleaved doubles on a local disk. The figures are milliseconds a call.
+
+| Call | 100 doubles a rank, before | After | A million, before | After |
+|---|--:|--:|--:|--:|
+| `iwrite_at_all`, no lock | 0.11 to 0.12 | 0.12 to 0.13 | 11.4 to 11.8 | 11.1 |
+| `iwrite_at_all` under a shared lock on the rank's own window | 0.11 to 0.13 | 0.61 to 0.67 | 10.7 to 11.3 | 486 to 666 |
+| `read_at_all` under `MPI_Win_lock_all` | 0.05 to 0.07 | 0.09 to 0.13 | 12.7 to 13.5 | 16.9 to 17.5 |
+| `iread_at_all` under `MPI_Win_lock_all` | 0.06 to 0.08 | 0.14 to 0.16 | 12.8 to 13.6 | 14.1 to 14.9 |
+| `seek_shared` under `MPI_Win_lock_all` | 0.05 to 0.07 | 0.07 to 0.08 | | |
+
+The second row is about fifty times slower, since that write is [no longer merged](bugs/late_part.md). Without that fix a part can land on the next holder's write with no fault, so it stays.

@@ -14,3 +14,5 @@ Found by a tester (a model).
 
 **Against the old rule.** Both schedulers were given the same 20,000 random scripts for one member on up to six machines, with at most one bad host, chance failures and stops. The member was done only under the new rule in 1,886, and only under the old in 80.
 Each of those 80 had a chance failure, which makes a healthy machine suspect. No rule can tell that from a lasting fault.
+
+**Still open.** Two chance kills on one sound machine send the member back to the bad one, where it fails. A later tester (a model) showed that. The first form of the fix avoided it, at the cost above. `ensemble/two_kills_bad_host` is expected to fail.

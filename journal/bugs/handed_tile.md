@@ -36,4 +36,4 @@ Shared memory that is attached over watched bytes now spoils their report, unles
 `reports/handed_tile-swapped` fails without it, and `returned` shows that the same tile can come back.
 The first form wanted the same bounds too. The next tester (a model) showed that it refused a tile that came back longer (`grown`), and accepted one from an earlier report in place of a later report's.
 
-Two cases stay **open**, with no test. A tile that comes back longer, over a reported private page with the same value, is still rolled back. And with two reports open, a tile that returns to an address which another tile had before is refused for no need.
+Two cases stay **open**. A tile that comes back longer, over a reported private page with the same value, is still rolled back (`reports/handed_tile-overgrown`). And with two reports open, a tile that returns to an address which another tile had before is refused for no need (`reports/handed_tile-again`).

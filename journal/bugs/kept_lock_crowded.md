@@ -12,7 +12,7 @@ To leave the clock alone without asking would be simpler. But a program's two br
 
 **Cost.** One more `fcntl` call for each try of a rank that already waits.
 
-**Still open.** A lock of a range that names no process, as on a network file system, looks like the library's until a try has met it. A waiter that yields to another's claim is so refused after 6 s. The case with `ofd` is expected to fail.
+**Still open.** A lock of a range that names no process, as on a network file system, looks like the library's until a try has met it. A waiter that yields to another's claim is so refused after 6 s. The case with `ofd` is expected to fail. It fails with `control` too, so it does not prove that cause. By reading, that lock does not let its own process pass, so the control still has two waiters.
 
 **Tests.** `files/kept_lock_crowded`, and with `range` for the claims. Both failed before the fix.
 While it was expected to fail it asked for 20 refusals in a row, since three came by luck in 2 of 20 runs. The fix gave all 20. It now asks for three.

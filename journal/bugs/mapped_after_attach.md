@@ -30,7 +30,7 @@ The same tester found that ranks which attach all their addresses got `MPIX_RANG
 | Case | Why | Test |
 |---|---|---|
 | The mapping has gone again before the count | Both ways failed here, since no trace of it is left. Only `userfaultfd` or `ptrace` would tell the engine of each mapping, and with either a rank's `mmap` would wait for the engine | `reports/attached_alias-reserved-unmapped` |
-| A dead rank's delayed put lands on a store through such a mapping | The windows take no turns, since the alias is found only at a count | None |
+| A dead rank's delayed put lands on a store through such a mapping | The windows take no turns, since the alias is found only at a count | `epochs/alias_in_write-remap` |
 | A second mapping of memory from `MPI_Alloc_mem`, by `mremap` with an old size of 0 | The engine cannot tell it from the library's own mappings of the arena. MPI does not say that such memory is a shared mapping, and on a private one that call fails | `reports/attached_alias-doubled` |
-| The mapping has been made read-only before the count | Such mappings are left out | None |
-| A cost of the fix: 100 windows in each of four ranks, which each span 30,000 mappings, still make a machine unreachable at a count | Each window asks about each mapping that it covers, all in one step | None |
+| The mapping has been made read-only before the count | Such mappings are left out | `reports/attached_alias-reserved-sealed` |
+| A cost of the fix: 100 windows in each of four ranks, which each span 30,000 mappings, still make a machine unreachable at a count | Each window asks about each mapping that it covers, all in one step | `reports/many_mappings-spanning` |

@@ -13,3 +13,6 @@ Found by a tester (a model), under Slurm.
 **Cost.** None on a hot path.
 
 **Test.** `test_no_check_passes_an_attempt_whose_stray_died_of_a_warning`.
+
+**What the fix broke.** A later tester (a model) showed that a script may end its own monitor with the same signal as a later warning. A sound attempt is then run again. That is open, and `ensemble/own_monitor_then_warning` is expected to fail.
+To forget deaths from over 250 ms before the warning would mend it. But a scheduler that reaches the engine that late could then make a member done with a cut result, so it was not tried.
