@@ -875,7 +875,6 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | Subject | Patch | What it has | Entry |
 |---|---|---|---|
 | Membership | [full-before-complaint](paths/full-before-complaint.patch) | A free grade only for a machine that was full before the complaint | [deaf_sender](bugs/deaf_sender.md) |
-| Testing | [last-cases](paths/last-cases.patch) | Expected failures and restored bounds that wait for a green run | [small_rack_saves_by_chance](bugs/small_rack_saves_by_chance.md) |
 | Within a machine | [local-bounds](paths/local-bounds.patch) | The programs that timed bare copies | [gate-steps](gate-steps.md) |
 | | [stepped-writes](paths/stepped-writes.patch) | Writes in steps | [single-stores](single-stores.md) |
 | | [regain-gate](paths/regain-gate.patch) | A thread waits for another thread to finish its sync | [wide-sweep](wide-sweep.md) |

@@ -8,4 +8,4 @@ Found by a full run of CI on `c1e4fa80`, beside [another failure](small_rack_sav
 
 **Fix.** The rank waits until every thread of the engine has stopped. No check or limit changes. With 96 runs at once, the old case failed 6 of 192, and the new one none of 192.
 
-The fix is only in [last-cases.patch](../paths/last-cases.patch), since it has had no full run of CI and no second reader.
+The fix waited in a patch for one release, and is now applied.

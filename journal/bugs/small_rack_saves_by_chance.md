@@ -8,4 +8,4 @@ Found by a full run of CI on `c1e4fa80`, which is `2aa3292d` with more tests and
 
 **Not tried.** There was no time for a fix.
 
-**What waits because of it.** The tests that followed `2aa3292d` are in [last-cases.patch](../paths/last-cases.patch), which applies with `git apply`. It has nine expected failures that other entries already name, new staging for `released_spare` and `stale_held`, and the restored bounds of `python_extension` and `readers_behind_claim`.
+**What waits because of it.** The tests that followed `2aa3292d` waited in a patch, which has since been applied. It had nine expected failures that other entries already name, new staging for `released_spare` and `stale_held`, and the restored bounds of `python_extension` and `readers_behind_claim`.

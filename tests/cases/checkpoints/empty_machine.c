@@ -5,6 +5,7 @@
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
@@ -39,6 +40,9 @@ int main(int argc, char** argv) {
   }
   sleep(1);
   kill(-other_machine, SIGSTOP);
+  char runs[80]; /* a stop takes time to reach every thread */
+  sprintf(runs, "grep -h ^State /proc/%d/task/*/status | grep -qv stopped", other_machine);
+  while (system(runs) == 0) usleep(1000);
   signal(SIGALRM, give_up);
   alarm(35);
   MPI_Count step;

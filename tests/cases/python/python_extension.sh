@@ -7,5 +7,5 @@ set -- "$1" "${@:3}"
 "$BIN/mpicc" -shared -fPIC "$HERE/extension.c" -o extension.so || exit 2
 ranks=1
 [[ $form == gets ]] && ranks=2
-said=$(LD_LIBRARY_PATH=$BIN/../lib job -n $ranks --machines $ranks "${MPI4PY_PYTHON:?}" -B "$HERE/python_extension.py" "$form" ${control:+control})
+said=$(LD_LIBRARY_PATH=$BIN/../lib LIMIT=15 job -n $ranks --machines $ranks "${MPI4PY_PYTHON:?}" -B "$HERE/python_extension.py" "$form" ${control:+control})
 expect fast "${said%% *}" "$said"

@@ -7,13 +7,12 @@ enum { kLeader, kSurvivor, kRival = 4, kSpare = 7, kLastSpare };
 
 static int group_of(int member) { return (member >= kRival) + (member >= kSpare); }
 
-// Nothing shows that a spare counts as waiting, or that it is reserved. A leader that has missed
-// the spares returns early, which fails the case.
+// A leader that has missed the spares returns early, which fails the case.
 static void drive(MPI_Comm group) {
   MPI_Comm made;
-  sleep(2);
+  give_turns((int[]){kSpare, kLastSpare, -1});
   stop(kLastSpare), mark("begin");
-  await("0"), await("1"), sleep(2);
+  give_turns((int[]){kLeader, kSurvivor, kSpare, -1});
   stop(kSpare);
   const int is_staged = !has_come("returned");
   kill(pids[kLeader], SIGKILL), await("returned");
@@ -31,7 +30,7 @@ int main(int argc, char** argv) {
   if (rank == kRival) {
     drive(group);
   } else if (rank <= kSurvivor) {
-    await("begin"), mark(rank == kLeader ? "0" : "1");
+    await("begin"), accept_turns(1);
     MPIX_Comm_replace(group, MPI_COMM_WORLD, &made);
     mark("returned");
     for (int naps = 5000; !control && naps > 0 && !has_come("replaced"); --naps) usleep(1000);
@@ -39,6 +38,8 @@ int main(int argc, char** argv) {
     await("replaced");
   } else if (rank < kSpare) {
     raise(SIGKILL);
+  } else {
+    accept_turns(rank == kSpare ? 2 : 1);
   }
   return end_as_spare();
 }

@@ -3,19 +3,14 @@
 // take its spare, and not wait for the second group. With "control" it asks only after that death.
 #include "spare_stage.h"
 
-enum { kAsker = 6, kDriver = 8 };
+enum { kAsker = 6, kDriver = 8, kSpare, kLastSpare, kCallers = 5 };
 
 static int group_of(int member) { return member < kDriver ? member / 3 : 3; }
 
-static const char* name_of(const char* what, int who) {
-  static char name[32];
-  snprintf(name, sizeof name, "%s-%d", what, who);
-  return name;
+// If a group has no spare, rank 6 returns early, which fails the case.
+static void let_call(int who) {
+  mark(name_of("go", who)), give_turns((int[]){who, kSpare, kLastSpare, -1});
 }
-
-// Nothing shows how far a call has come. If a group has no spare, rank 6 returns early, which fails
-// the case.
-static void let_call(int who) { mark(name_of("go", who)), await(name_of("calls", who)), sleep(2); }
 
 static void drive(int control) {
   let_call(1), let_call(4);
@@ -34,12 +29,14 @@ int main(int argc, char** argv) {
   MPI_Comm group = begin(group_of), made;
   if (rank == 2 || rank == 5 || rank == 7) raise(SIGKILL);
   if (rank <= kAsker) {
-    await(name_of("go", rank)), mark(name_of("calls", rank));
+    await(name_of("go", rank)), accept_turns(1);
     const int error = MPIX_Comm_replace(group, MPI_COMM_WORLD, &made);
     if (rank == kAsker && error == MPI_SUCCESS) mark("replaced");
     if (rank == kAsker) mark("returned");
   } else if (rank == kDriver) {
     drive(strcmp(argv[argc - 1], "control") == 0);
+  } else {
+    accept_turns(kCallers);
   }
   return end_as_spare();
 }

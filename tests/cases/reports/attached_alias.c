@@ -5,6 +5,7 @@
 //   asserted  it is not, but the window has mpix_assert_no_outside_news
 //   dynamic   rank 0 attaches its page too
 //   unmapped  rank 1 detaches and unmaps the page after its store
+//   sealed    rank 1 makes the page read-only after its store
 //   reserved  rank 1 attaches a private page, and only then moves the shared one there
 //   replaced  the same, but the first page is shared too, with nobody
 //   late      it is rank 0 that moves the shared page into its window's addresses
@@ -83,6 +84,7 @@ static void store_through_alias(void) {
   MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, alias);
   *page = kSaved;
   MPI_Win_unlock(0, alias);
+  if (has("sealed")) mprotect(page, kPage, PROT_READ);
   if (has("unmapped")) MPI_Win_detach(alias, page), munmap(page, kPage);
 }
 

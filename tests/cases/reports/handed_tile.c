@@ -18,6 +18,12 @@
 //             the address. The ranges must be refused
 //   grown     Once it is made, the tile goes, and comes back a page longer. The range must have
 //             flags 0
+//   overgrown The origin also wrote to a private page above the tile. Once the report is made, the
+//             tile grows over that page, and the neighbour has put the same value there. The ranges
+//             must be refused. With "control" the new page is attached by itself
+//   again     An earlier report is open, on another tile that had the address. Once the second is
+//             made, its tile goes and comes back. The range must have flags 0. With "control" the
+//             earlier tile had another address
 //   returned  Once it is made, the tile goes and comes back, and another comes and goes below it,
 //             as in "between". The range must have flags 0
 #include <fcntl.h>
@@ -32,7 +38,7 @@
 
 enum { kTarget, kNeighbour, kOrigin, kRepairer, kPage = 4096 };
 static const long kValue = 111;
-static int rank, file;
+static int rank, file, control;
 static MPI_Win win;
 static const char* scene;
 
@@ -119,12 +125,69 @@ static void come_and_go(long* place) {
   MPI_Win_detach(win, take(2, place));
 }
 
+static long* take_below_private_page(void) {
+  char* pages = mmap(NULL, 2L * kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  MPI_Win_attach(win, pages + kPage, kPage);
+  return take(1, (long*)pages);
+}
+
+static void grow_over_private_page(long* tile) {
+  long* const above = tile + kPage / sizeof(long);
+  MPI_Win_detach(win, tile), MPI_Win_detach(win, above);
+  (void)mmap(tile, 2L * kPage, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file, kPage);
+  MPI_Win_attach(win, tile, control ? kPage : 2L * kPage);
+  if (control) MPI_Win_attach(win, above, kPage);
+}
+
+static void await_report(int dead) { hear(dead), lock(kTarget), MPI_Win_unlock(kTarget, win); }
+
+// The origin dies with a put in the target's tile.
+static void have_reported(long* tile, int origin) {
+  MPI_Aint place = (MPI_Aint)tile;
+  if (rank == kTarget) {
+    MPI_Send(&place, 1, MPI_AINT, origin, 0, MPI_COMM_WORLD);
+    while (*(const volatile long*)tile != kValue) usleep(1000);
+    tell(origin), await_report(origin);
+  } else if (rank == origin) {
+    MPI_Recv(&place, 1, MPI_AINT, kTarget, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    lock(kTarget);
+    MPI_Put(&kValue, 1, MPI_LONG, kTarget, place, 1, MPI_LONG, win);
+    hear(kTarget), raise(SIGKILL);
+  }
+}
+
+static void return_under_two_reports(void) {
+  long* tile = rank == kTarget ? take(0, NULL) : NULL;
+  have_reported(tile, kNeighbour);
+  if (rank == kTarget) MPI_Win_detach(win, tile), tile = take(1, control ? NULL : tile);
+  have_reported(tile, kOrigin);
+  if (rank == kTarget) MPI_Win_detach(win, tile), MPI_Win_attach(win, tile, kPage), tell(kRepairer);
+  if (rank == kRepairer) hear(kTarget);
+}
+
+// The repairer checks the first range of that report.
+static int finish(int report, int is_refused, int right_flags) {
+  int ok = 1, flags = -1;
+  MPI_Aint offset, length;
+  if (rank == kRepairer) {
+    lock(kTarget);
+    int error = MPIX_Win_reclaim_ranges(win, kTarget, report, 1, &offset, &length, &flags);
+    MPI_Win_unlock(kTarget, win);
+    MPI_Error_class(error, &error);
+    ok = is_refused ? error == MPI_ERR_RMA_CONFLICT : error == MPI_SUCCESS && flags == right_flags;
+    printf("RESULT name=handed_tile ok=%d error=%d flags=%d\n", ok, error, flags);
+  }
+  MPI_Win_free(&win);
+  MPI_Finalize();
+  return !ok;
+}
+
 int main(int argc, char** argv) {
   scene = argv[1];
+  control = strcmp(argv[argc - 1], "control") == 0;
   const int is_late = is("counted") || is("digested"), is_early = is("early") || is_late;
-  const int is_redone = is("redone"), is_flushed = is("flushed");
+  const int is_redone = is("redone"), is_flushed = is("flushed"), is_overgrown = is("overgrown");
   const int below = is("digested") ? 64 << 20 : is("between") || is("returned") ? kPage : 0;
-  int ok = 1;
   MPI_Init(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -132,6 +195,7 @@ int main(int argc, char** argv) {
   if (ftruncate(file, 4L * kPage) != 0) MPI_Abort(MPI_COMM_WORLD, 2);
   MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_WORLD, &win);
   MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
+  if (is("again")) return return_under_two_reports(), finish(1, 0, 0);
   long* tile = NULL;
   if (is("handover") || is("remap")) {
     tile = swap_tiles(is("remap"));
@@ -141,15 +205,19 @@ int main(int argc, char** argv) {
   } else if (rank == kTarget && is("grown")) {
     tile = mmap(NULL, 2L * kPage, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     MPI_Win_attach(win, tile, kPage);
+  } else if (rank == kTarget && is_overgrown) {
+    tile = take_below_private_page();
   } else if (rank == kTarget) {
     tile = below != 0 ? take_above(below) : take(1, NULL);
   }
   if (is("swapped") && rank == kNeighbour) save_value_in(0);
-  MPI_Aint place = (MPI_Aint)tile, offset, length;
+  if (is_overgrown && rank == kNeighbour) save_value_in(2);
+  MPI_Aint place = (MPI_Aint)tile;
   MPI_Bcast(&place, 1, MPI_AINT, kTarget, MPI_COMM_WORLD);
   if (rank == kOrigin) lock(kTarget);
   if (below != 0) put_below(tile, place, below);
   put_and_await(tile, place, 0);
+  if (is_overgrown) put_and_await(tile, place, kPage / sizeof(long));
   if (is("between") && rank == kTarget) come_and_go(tile - 2L * kPage / sizeof(long));
   if (is("replaced") && rank == kTarget) MPI_Win_detach(win, tile), take(1, tile);
   if (is_flushed && rank == kOrigin) MPI_Win_flush(kTarget, win);
@@ -157,12 +225,14 @@ int main(int argc, char** argv) {
   if (is_flushed) MPI_Barrier(MPI_COMM_WORLD), put_and_await(tile, place, 1);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == kOrigin) raise(SIGKILL);
-  if (is_redone || is("swapped") || is("returned") || is("grown")) {
-    if (rank == kTarget) hear(kOrigin), lock(kTarget), MPI_Win_unlock(kTarget, win);
+  if (is_redone || is("swapped") || is("returned") || is("grown") || is_overgrown) {
+    if (rank == kTarget) await_report(kOrigin);
     if (is_redone) {
       lend_and_redo(tile);
     } else if (rank == kTarget && is("grown")) {
       MPI_Win_detach(win, tile), MPI_Win_attach(win, tile, 2L * kPage);
+    } else if (rank == kTarget && is_overgrown) {
+      grow_over_private_page(tile);
     } else if (rank == kTarget) {
       MPI_Win_detach(win, tile), take(is("swapped") ? 0 : 1, tile);
       if (is("returned")) come_and_go(tile - 2L * kPage / sizeof(long));
@@ -172,19 +242,7 @@ int main(int argc, char** argv) {
   }
   if (is("digested") && rank == kTarget)
     hear(kOrigin), MPI_Win_attach(win, tile, kPage), tell(kRepairer);
-  if (rank == kRepairer) {
-    int flags = -1;
-    if (is("digested")) hear(kTarget);
-    lock(kTarget);
-    int error = MPIX_Win_reclaim_ranges(win, kTarget, 0, 1, &offset, &length, &flags);
-    MPI_Win_unlock(kTarget, win);
-    MPI_Error_class(error, &error);
-    ok = is_early || is("replaced") || is("swapped")
-             ? error == MPI_ERR_RMA_CONFLICT
-             : error == MPI_SUCCESS && flags == (is_redone ? MPIX_RANGE_DIRECT : 0);
-    printf("RESULT name=handed_tile ok=%d error=%d flags=%d\n", ok, error, flags);
-  }
-  MPI_Win_free(&win);
-  MPI_Finalize();
-  return !ok;
+  if (is("digested") && rank == kRepairer) hear(kTarget);
+  return finish(0, is_early || is("replaced") || is("swapped") || is_overgrown,
+                is_redone ? MPIX_RANGE_DIRECT : 0);
 }
