@@ -17,6 +17,7 @@
 #include "wire/left_room.hpp"
 #include "wire/life_sign.hpp"
 #include "wire/local_ring.hpp"
+#include "wire/time_account.hpp"
 #include "wire/traffic.hpp"
 #include "wire/wait_notice.hpp"
 #include "wire/withdrawal.hpp"
@@ -30,7 +31,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 23;
+inline constexpr std::uint32_t kArenaVersion = 24;
 
 // Offsets in the arena.
 struct Heaps {
@@ -125,6 +126,7 @@ struct Mailbox {
   std::array<LocalRing, kLocalRings> local_rings;
   SendPool send_pool;
   WaitNotice wait_notice;
+  alignas(kCacheLine) TimeAccount account;
   WithdrawalList withdrawals;
   alignas(kCacheLine) std::array<IntentSlot, IntentSlot::kCount> intents;
   std::atomic<std::uint32_t> is_open;  // once the rank has ended, no process may become it

@@ -10,6 +10,7 @@
 #include "base/format.hpp"
 #include "base/local_socket.hpp"
 #include "base/pid_namespace.hpp"
+#include "mpi/port/account.hpp"
 #include "mpi/port/early_copies.hpp"
 #include "mpi/port/local_rings.hpp"
 #include "mpi/port/new_ranks.hpp"
@@ -132,6 +133,7 @@ void attach() {
   }
   mailbox->life_sign.show();
   channel.mailbox = mailbox;
+  open_account(mailbox->account);
   channel.worker = &channel.page->workers[mailbox->worker];
   channel.outbox = wire::QueueWriter(&mailbox->outbox);
   channel.inbox = wire::QueueReader(&mailbox->inbox);

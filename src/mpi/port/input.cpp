@@ -110,6 +110,7 @@ bool waits_alone() {
 template <class Ready>
 void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullptr,
                 Time least = 0s) {
+  const Resting resting;
   const Waiting waiting(!channel.page->pacing.crowded && waits_alone() &&
                         reason == Mailbox::kForInput && condition == nullptr && least == 0s);
   const auto comes_within = [&](Time limit) {
@@ -214,9 +215,11 @@ void news_made_here() {
 }
 
 void poll_politely() {
-  if (demand_input() || (!shares_core() && !Entry::threaded)) return;
+  const bool found_input = demand_input();
+  note_poll(found_input);
+  if (found_input || (!shares_core() && !Entry::threaded)) return;
   const Absence absence;
-  sched_yield();
+  channel.page->pacing.crowded ? yield_in_vain() : void(sched_yield());
 }
 
 void see_messages_off() {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "mpi/port/account.hpp"
 #include "mpi/port/listeners.hpp"
 
 namespace tidelock::mpi::port {
@@ -40,7 +41,7 @@ class Patience {
 
   // Lets a moment pass after a poll that found nothing. Returns false when it is time to sleep.
   bool linger() {
-    const Time now = read_clock();
+    const Time now = idleness.in_vain_at = read_clock();
     if (!std::exchange(waiting_, true)) started_ = yielded_ = now;
     if (now - started_ > poll_for_) return false;
     if (shares_core() || now - yielded_ >= kYieldEvery) {

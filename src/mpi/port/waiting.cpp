@@ -17,6 +17,12 @@ Time read_coarse_clock() {
   return std::chrono::seconds(now.tv_sec) + Time(now.tv_nsec);
 }
 
+Use use_of(Activity activity) {
+  if (activity == Activity::kReceive || activity == Activity::kSend) return Use::kMessage;
+  if (activity == Activity::kCollective) return Use::kCollective;
+  return activity == Activity::kLock ? Use::kLock : Use::kOtherWait;
+}
+
 }  // namespace
 
 bool Waiting::is_due() {
@@ -25,6 +31,15 @@ bool Waiting::is_due() {
   if (now - noted_ < kNoteEvery) return false;
   noted_ = now;
   return true;
+}
+
+void Waiting::label(const Awaited& awaited, Time began) {
+  constexpr Time kReadingTheClock = 30ns;
+  idleness.use = use_of(awaited.activity);
+  idleness.awaited = awaited.ranks.empty() ? kNobody : awaited.ranks.front();
+  // If the thread has lost its core meanwhile, it should not pay for that for long.
+  idleness.allowance -= std::min<Time>(read_clock() - began, 100us) + kReadingTheClock;
+  is_labelled_ = true;
 }
 
 void Waiting::post(const Awaited& awaited) {

@@ -8,6 +8,7 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/message/revocation.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/port/account.hpp"
 #include "mpi/port/revoked.hpp"
 #include "mpi/port/worlds.hpp"
 
@@ -125,6 +126,7 @@ void Comm_iagree(MPI_Comm comm, int* flag, MPI_Request* request) {
 }
 
 void Comm_shrink(MPI_Comm comm, MPI_Comm* newcomm) {
+  const port::Spending spending(port::Use::kRecovering);
   Shrink shrink(informed(comm));
   shrink.wait_until_done();
   shrink.on_free();

@@ -7,6 +7,7 @@
 #include "mpi/message/connections.hpp"
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/port/account.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -73,6 +74,7 @@ namespace tidelock::api {
 using namespace mpi;
 
 void Comm_respawn(MPI_Comm comm, MPI_Comm* newcomm) {
+  const port::Spending spending(port::Use::kRecovering);
   const CommPtr old = intracomm_of(comm).shared_from_this();
   *newcomm = MPI_COMM_NULL;
   message::begin_call();

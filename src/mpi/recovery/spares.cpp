@@ -13,6 +13,7 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/message/word.hpp"
+#include "mpi/port/account.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/kept_results.hpp"
 #include "mpi/port/news.hpp"
@@ -143,6 +144,7 @@ namespace tidelock::api {
 using namespace mpi;
 
 void Comm_spare(MPI_Comm pool, MPI_Comm* newcomm) {
+  const port::Spending spending(port::Use::kSpare);
   const CommPtr all = intracomm_of(pool).shared_from_this();
   *newcomm = MPI_COMM_NULL;
   message::begin_call();
@@ -166,6 +168,7 @@ void Comm_spare(MPI_Comm pool, MPI_Comm* newcomm) {
 }
 
 void Comm_replace(MPI_Comm comm, MPI_Comm pool, MPI_Comm* newcomm) {
+  const port::Spending spending(port::Use::kRecovering);
   const CommPtr old = intracomm_of(comm).shared_from_this();
   const CommPtr all = intracomm_of(pool).shared_from_this();
   *newcomm = MPI_COMM_NULL;

@@ -198,7 +198,7 @@ class Access {
   void await_that(Done done) {
     port::hurry();
     if (done()) return;
-    port::Waiting waiting;
+    port::Waiting waiting(peer);
     for (Time due = read_clock() + kFirstNudge; port::wait(), !done();) {
       nudge(due);
       waiting.note(port::undescribed);

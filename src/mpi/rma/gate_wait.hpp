@@ -20,6 +20,7 @@ struct LinePlace {
 
   wire::Line* line = nullptr;  // with none, the rank competes with all other waiters
   bool excludes = true;        // others, which gain nothing by trying during its turn
+  Rank owner = 0;              // of the gate
   Time began{};
   std::uint64_t passes = 0;
 };

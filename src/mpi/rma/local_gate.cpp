@@ -16,6 +16,7 @@ LocalGate::LocalGate(const wire::Geometry& window, void* own, ContextId context,
       window_bytes_(window.size),
       unit_(window.unit),
       base_(window_offset_ != 0 ? static_cast<std::byte*>(own) : nullptr) {
+  lock_turn_.owner = entry_turn_.owner = owner;
   if (window.gate.window == wire::kAtOwner) delegator_.emplace(gate_, context, owner);
 }
 
