@@ -3,9 +3,11 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 # Each test waits for its cores, so this only limits how many can run at once.
 TEST_JOBS ?= $(JOBS)
-# Part of a test's name, and for `make repeat` how often and since when. See tests/README.md.
+# Part of a test's name, and for `make repeat` how often, with which delays and since when.
+# See tests/README.md.
 export T
-TIMES ?= 20
+TIMES ?= 10
+DELAY_SEED ?= 1
 SINCE ?= main
 SANITIZE ?=
 PYTEST_FLAGS ?=
@@ -35,7 +37,7 @@ test: everything
 	$(PYTEST)
 
 repeat: everything
-	$(PYTEST) --count=$(TIMES) $(if $(T),,--touched-since=$(SINCE))
+	$(PYTEST) --count=$(TIMES) --delays --delay-seed=$(DELAY_SEED) $(if $(T),,--touched-since=$(SINCE))
 
 demo:
 	$(INSTALL) packages/demo.txt

@@ -5,6 +5,7 @@ import math
 import os
 import re
 import shlex
+import tempfile
 import time
 
 import pytest
@@ -14,6 +15,7 @@ from harness import costs, evidence
 from harness.cores import WHOLE, own_cores
 from harness.launcher import ROOT, Launcher
 from harness.network import Network
+from harness.points import Points
 from harness.processor_time import ProcessorTime
 from harness.selection import changed_files, touched_by
 from harness.stalls import StallMeter
@@ -27,6 +29,8 @@ def pytest_addoption(parser):
     parser.addoption("--touched-since", help="run the tests that changed since this commit")
     parser.addoption("--no-skips", action="store_true", help="fail a test that would be skipped")
     parser.addoption("--record-costs", help="add each test's times to this file")
+    parser.addoption("--delays", action="store_true", help="hold up threads at random")
+    parser.addoption("--delay-seed", default="1", help="for --delays; each repeat varies it")
 
 
 def pytest_configure(config):
@@ -117,11 +121,34 @@ def stall_meter(request):
         yield meter
 
 
+def _preload(launcher, monkeypatch, name):
+    """Into every program that the test starts."""
+    library = launcher.program(f"preload/lib{name}.so")
+    assert library.exists(), f"the target {name} has not been built"
+    monkeypatch.setenv("LD_PRELOAD", str(library), prepend=":")
+    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+
+
 @pytest.fixture(autouse=True)
-def mpi(request, stall_meter):
+def mpi(request, stall_meter, monkeypatch):
     """mpi.run("area/program", "argument", ranks=4, machines=2) returns a Result."""
-    with Launcher(request.config.option.build) as launcher:
+    option = request.config.option
+    with Launcher(option.build) as launcher:
+        if option.delays:
+            _preload(launcher, monkeypatch, "delays")
+            monkeypatch.setenv("TEST_DELAYS", f"{option.delay_seed} {request.node.name}")
         yield launcher
+
+
+@pytest.fixture
+def points(mpi, monkeypatch):
+    """points.hold("name") returns a Point. The test fails if one is never reached."""
+    with tempfile.TemporaryDirectory(prefix="tidelock-points-") as folder:
+        os.chmod(folder, 0o755)
+        _preload(mpi, monkeypatch, "points")
+        monkeypatch.setenv("TEST_POINTS", folder)
+        yield (asked := Points(folder))
+        asked.check_all_reached()
 
 
 @pytest.fixture

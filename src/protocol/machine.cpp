@@ -1,5 +1,6 @@
 #include "protocol/machine.hpp"
 
+#include "base/point.hpp"
 #include "protocol/cluster/datagram.hpp"
 
 namespace tidelock::protocol {
@@ -142,7 +143,10 @@ void Machine::dismiss_ranks() {
 }
 
 void Machine::job_ended(const Verdict& verdict) {
-  post([=, this] { host_.job_ended(verdict); });
+  post([=, this] {
+    point("job_ended");
+    host_.job_ended(verdict);
+  });
 }
 
 void Machine::lock_event(const LockEvent& event) {
