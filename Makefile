@@ -18,7 +18,7 @@ CONFIGURE = cmake -S . -B $(BUILD) -G Ninja -DTIDELOCK_SANITIZE=$(SANITIZE)
 COMPILE = $(CONFIGURE) && cmake --build $(BUILD) --parallel $(JOBS) --target
 PYTEST = $(PYTHON) -m pytest --build=$(BUILD) -n $(TEST_JOBS) -q --only="$$T" $(PYTEST_FLAGS)
 
-.PHONY: all package everything test repeat demo bench lint clean
+.PHONY: all package everything test sanitized repeat demo bench lint clean
 .NOTPARALLEL:
 
 all:
@@ -35,6 +35,10 @@ everything:
 
 test: everything
 	$(PYTEST)
+
+# What CI leaves out. Run it before you merge.
+sanitized:
+	$(MAKE) test BUILD=$(BUILD)-asan SANITIZE=address,undefined PYTEST_FLAGS="-m 'not core' $(PYTEST_FLAGS)"
 
 repeat: everything
 	$(PYTEST) --count=$(TIMES) --delays --delay-seed=$(DELAY_SEED) $(if $(T),,--touched-since=$(SINCE))

@@ -21,6 +21,8 @@ from harness.selection import changed_files, touched_by
 from harness.stalls import StallMeter
 
 MOST_LOAD_TO_SHARE = 0.5
+# These folders' tests get the marker `core`.
+CORE = "accounts contract disk fuzz mirrors queues simulator state teams unit".split()
 
 
 def pytest_addoption(parser):
@@ -94,6 +96,8 @@ def pytest_collection_modifyitems(config, items):
     recorded = costs.recorded(_kind_of_build(config))
     for item in items:
         item.cost = recorded[_name(item)]
+        if item.path.parent.name in CORE:
+            item.add_marker("core")
         if item.cost.load > MOST_LOAD_TO_SHARE or item.get_closest_marker("computing"):
             item.add_marker("whole_cores")
     items.sort(key=_turn)
