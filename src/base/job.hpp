@@ -30,7 +30,8 @@ struct Job {
   std::vector<MachineEntry> machines;
   std::vector<MachineId> machine_of;  // by rank of the first world
   Time expel_after = 30s;
-  Time hold_limit = 600s;  // zero for never
+  Time hold_limit = 600s;       // zero for never
+  Time checkpoint_every = -1s;  // negative to let the cost of saves decide
   // Only for a machine that joins the running job: those that were added to `machines`, up to
   // itself.
   std::vector<MachineEntry> added;

@@ -1,6 +1,7 @@
 // What an engine can tell the people who watch a job: events as they happen, and its state.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -59,8 +60,18 @@ inline const char* name_of(OnDisk state) {
   return state == OnDisk::kYes ? "yes" : state == OnDisk::kMaybe ? "maybe" : "no";
 }
 
-// The number of copies of a checkpoint has changed, other than by saving it. Or something is wrong
-// with the checkpoint folder, and then the name may be empty.
+// From the machine of the save's first member.
+struct SaveReport {
+  Rank rank = 0;  // that member
+  std::int64_t bytes = 0;
+  Time pause{};
+  Time duration{};
+  bool is_progress = false;    // its step is higher than the name's last
+  bool lacked_memory = false;  // so it failed, and a later offer will be saved instead
+};
+
+// A save has ended, or the number of copies of a checkpoint has changed otherwise. Or something is
+// wrong with the checkpoint folder, and then the name may be empty.
 struct CheckpointEvent {
   std::string name;
   std::int64_t step = 0;        // -1 if that is lost too
@@ -68,6 +79,7 @@ struct CheckpointEvent {
   std::string trouble;          // with a file, which it names
   bool left_unwritten = false;  // at the end of the job, which therefore fails
   OnDisk on_disk{};
+  std::optional<SaveReport> save;
 };
 
 // A checkpoint whose list this machine keeps. One machine does so for each.
@@ -79,6 +91,8 @@ struct CheckpointSnapshot {
   std::size_t segments = 0;
   std::uint64_t bytes = 0;  // of one copy of them all
   OnDisk on_disk{};
+  std::int64_t disk_step = -1;  // of the newest save that this job is known to have on disk
+  Time disk_age{};
 };
 
 // Totals since the engine started, for its own targets.

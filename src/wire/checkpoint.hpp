@@ -24,7 +24,17 @@ struct CheckpointName {
   alignas(8) std::array<char, kLongest + 1> bytes{};
 };
 
-enum class CheckpointTask : std::uint64_t { kSave, kRestore, kDrop, kSync };
+enum class CheckpointTask : std::uint64_t {
+  kSave,
+  kRestore,
+  kRead,  // some of one segment, by one rank
+  kDrop,
+  kSync,
+  kForget,  // a drop that leaves the folder alone
+  // These two are for the machine's Pacer, and no store hears of them.
+  kAdvise,
+  kReserve,
+};
 
 enum class CheckpointOutcome : std::uint32_t {
   kNone,
@@ -40,6 +50,43 @@ enum class CheckpointOutcome : std::uint32_t {
   kNoSpace,    // in that folder
   kFileError,
   kCaptured,  // a save in the background is done with the window. Its result follows
+  kDenied,    // the system keeps the engine out of the rank's memory
+  kReplaced,  // the edition that was to be read
+};
+
+// Scattered memory of a rank, which stands in for a window.
+struct CheckpointArrays {
+  std::uint64_t runs = 0;  // the address of a table of Runs, whose offsets are addresses
+  std::uint64_t count = 0;
+  std::uint64_t mark = 0;  // as in Expose
+};
+
+// Which bytes of a segment a call looks at first. A read takes them, and a restore changes nothing
+// unless each member already has them.
+struct CheckpointExcerpt {
+  std::uint64_t segment = 0;  // these three are for a read
+  std::uint64_t edition = 0;  // 0 for any
+  std::int64_t offset = 0;
+  std::int64_t length = 0;
+};
+
+// What a rank that offers saves knows of them.
+struct CheckpointOffer {
+  std::int64_t bytes = 0;
+  std::int64_t pause_ns = 0;   // of its last save, or 0
+  std::uint64_t machines = 0;  // of its communicator
+};
+
+// What a call has found, as far as it has come.
+struct CheckpointFacts {
+  std::uint64_t edition = 0;  // differs for each save of the name
+  std::int64_t bytes = 0;     // of all segments, or of the one that was read
+  std::int64_t age_ns = 0;
+  std::int64_t pause_ns = 0;  // the longest capture of a save in the background
+  std::uint32_t segments = 0;
+  std::uint32_t misfit = 0;       // a member whose segment is to blame for kWrongSize
+  std::uint32_t is_lost = 0;      // and therefore missing
+  std::uint32_t is_progress = 0;  // a save has a higher step than the last
 };
 
 // One rank's share of a call. The checkpoint store reads or writes its window until it gives a
@@ -48,17 +95,21 @@ struct CheckpointCall {
   static constexpr Kind kKind = Kind::kCheckpointCall;
   ContextId call = 0;  // the same at each member, and never used again
   CheckpointTask task{};
-  ContextId window = 0;
+  ContextId window = 0;  // or none, for `arrays`
   std::uint32_t member = 0;
   std::uint32_t members = 1;
   std::int64_t step = 0;
   CheckpointOutcome veto{};  // ends the call for every member, before it has begun
   std::uint32_t in_background = 0;
   CheckpointName name;
+  CheckpointArrays arrays;
+  CheckpointExcerpt excerpt;
+  CheckpointOffer offer;  // has no machines unless Tidelock chose to make the call
 
-  bool has_window() const { return task <= CheckpointTask::kRestore; }
+  bool has_window() const { return task <= CheckpointTask::kRead; }
   bool is_sound() const {
-    return call != 0 && task <= CheckpointTask::kSync && member < members && name.bytes.back() == 0;
+    return call != 0 && task <= CheckpointTask::kReserve && member < members &&
+           name.bytes.back() == 0;
   }
 };
 
@@ -67,7 +118,8 @@ struct CheckpointCall {
 struct CheckpointEnd {
   static constexpr Kind kKind = Kind::kCheckpointEnd;
   ContextId call = 0;
-  std::uint64_t wants_done = 0;
+  std::uint32_t wants_done = 0;
+  std::uint32_t ends_turn = 0;  // that kReserve gave the rank
 };
 
 struct CheckpointResult {
@@ -75,7 +127,9 @@ struct CheckpointResult {
   ContextId call = 0;
   std::int64_t step = 0;  // that was restored
   CheckpointOutcome outcome{};
-  std::uint32_t unused = 0;
+  std::uint32_t has_written = 0;  // to this member's window
+  CheckpointFacts facts;
+  std::int64_t interval_ns = 0;  // for kAdvise: between saves, or negative if one is wanted now
 };
 
 }  // namespace tidelock::wire

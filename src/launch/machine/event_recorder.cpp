@@ -181,13 +181,20 @@ void EventRecorder::lock_event(const protocol::LockEvent& event) {
 
 void EventRecorder::checkpoint_event(const protocol::CheckpointEvent& event) {
   constexpr std::array kNames{"checkpoint_lost", "checkpoint_at_risk", "checkpoint_safe"};
-  Json entry = record(!event.trouble.empty() ? "checkpoint_folder"
-                      : event.left_unwritten ? "checkpoint_unwritten"
-                                             : kNames.at(event.copies),
+  Json entry = record(event.save ? (event.save->lacked_memory ? "checkpoint_put_off" : "save")
+                      : !event.trouble.empty() ? "checkpoint_folder"
+                      : event.left_unwritten   ? "checkpoint_unwritten"
+                                               : kNames.at(event.copies),
                       self_);
   if (!event.name.empty()) entry.update({{"name", event.name}, {"step", event.step}});
   if (entry["event"] == kNames[0]) entry["on_disk"] = name_of(event.on_disk);
   if (!event.trouble.empty()) entry["cause"] = event.trouble;
+  if (event.save && !event.save->lacked_memory) {
+    entry.update({{"rank", event.save->rank},
+                  {"bytes", event.save->bytes},
+                  {"pause", to_seconds(event.save->pause)},
+                  {"seconds", to_seconds(event.save->duration)}});
+  }
   fresh_.push_back(std::move(entry));
 }
 

@@ -186,6 +186,11 @@ const std::vector<Option> kOptions = {
     {"--checkpoint-dir", "DIR",
      "also write checkpoints to DIR, which every host must see, for later jobs to restore",
      checkpoint_dir},
+    {"--checkpoint-every", "SECONDS",
+     "save the state that ranks offer this often (default: as often as pays; 0 saves every offer)",
+     [](GivenOption& use) {
+       use.request.plan.limits.checkpoint_every_s = parse_seconds(use.values[0], use.name, 0);
+     }},
     {"--initial-errhandler", "NAME",
      "start with mpi_errors_are_fatal (the default), mpi_errors_abort or mpi_errors_return",
      [](GivenOption& use) {

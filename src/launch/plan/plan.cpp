@@ -59,7 +59,8 @@ bool Plan::share_host(MachineId one, MachineId other) const {
 Job Plan::job() const {
   Job job{.machine_of = machine_of,
           .expel_after = from_seconds(limits.expel_after_s),
-          .hold_limit = from_seconds(limits.hold_limit_s)};
+          .hold_limit = from_seconds(limits.hold_limit_s),
+          .checkpoint_every = from_seconds(limits.checkpoint_every_s)};
   for (const Host& host : hosts)
     (host.is_added() ? job.added : job.machines).push_back(host.entry());
   return job;

@@ -80,7 +80,9 @@ std::string machine_line(const Group& group) {
 std::string checkpoint_line(const Group& group) {
   if (group.checkpoints.empty()) return group.cause;
   const std::string news =
-      group.event == "checkpoint_folder"      ? "not restored, because " + group.cause
+      group.event == "checkpoint_folder"    ? "not restored, because " + group.cause
+      : group.event == "checkpoint_put_off" ? "not saved, since a machine is short of memory; the "
+                                              "last save stays, and a later offer will be tried"
       : group.event == "checkpoint_unwritten" ? "not written to disk"
       : group.event == "checkpoint_lost"      ? describe_lost_checkpoint(group.cause)
       : group.event == "checkpoint_at_risk"   ? "down to one copy"

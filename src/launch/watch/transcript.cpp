@@ -38,6 +38,7 @@ void Transcript::add_record(const Json& record) {
     latest = event;
   }
   write(record);
+  if (event == "save") return;
   if (event == "rank_aborted") return;  // the abort that counts is told with the outcome
   if (record.contains("text")) {
     flush();

@@ -2,20 +2,38 @@
 
 #include <mpi-ext.h>
 
+#include "base/memory_limits.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/port/account.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/waiting.hpp"
+#include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi::checkpoint {
 namespace {
 
-// By call, of those that have not ended.
-auto& results = *new std::map<ContextId, wire::CheckpointResult>;
+struct Open {
+  Name name;
+  Task task{};
+  Time began{};
+  wire::CheckpointResult result;
+};
+
+// Those that have not ended.
+auto& calls = *new std::map<ContextId, Open>;
 
 void take_result(const wire::Record& record) {
   const auto result = record.as<wire::CheckpointResult>().value();
-  if (const auto found = results.find(result.call); found != results.end()) found->second = result;
+  const auto found = calls.find(result.call);
+  if (found == calls.end()) return;
+  Open& call = found->second;
+  call.result = result;
+  const bool is_done = result.outcome == Outcome::kDone;
+  if (call.task == Task::kSave && is_done)
+    port::note_saved(call.name.text(), result.step, read_clock() - call.began);
+  if (call.task == Task::kRestore && (is_done || result.outcome == Outcome::kMissing))
+    port::note_restored(call.name.text(), is_done ? result.step : -1, Time(result.facts.age_ns));
 }
 
 std::optional<Error> obstacle(const Comm* members) {
@@ -32,25 +50,77 @@ std::optional<Error> obstacle(const Comm* members) {
 
 }  // namespace
 
+Name checked_name(const char* text) {
+  // A name belongs to the whole job, so one member would restore another's bytes.
+  if (port::is_in_ensemble()) {
+    throw Error(MPI_ERR_UNSUPPORTED_OPERATION,
+                "a member of `tidelock ensemble` has no checkpoints; run it with mpiexec");
+  }
+  const std::size_t length = text == nullptr ? 0 : strnlen(text, Name::kLongest + 1);
+  if (length == 0 || length > Name::kLongest) {
+    throw Error(MPI_ERR_ARG, "the name of a checkpoint has 1 to {} bytes", Name::kLongest);
+  }
+  return Name::of({text, length});
+}
+
+void check(Outcome outcome, const Name& name) {
+  switch (outcome) {
+    case Outcome::kDone:
+      return;
+    case Outcome::kMissing:
+      throw Error(MPIX_ERR_NO_CHECKPOINT, "there is no checkpoint '{}', or it is lost",
+                  name.text());
+    case Outcome::kWrongSize:
+      throw Error(MPI_ERR_SIZE, "checkpoint '{}' has other ranks or sizes than this window",
+                  name.text());
+    case Outcome::kReported:
+      throw Error(MPIX_ERR_LOCK_RECLAIMED, "a segment has an open report, so nothing was saved");
+    case Outcome::kNoMemory:
+      throw Error(MPI_ERR_NO_MEM, "a machine has too little memory for the copies of '{}'{}",
+                  name.text(), memory_limits());
+    case Outcome::kFault:
+      throw Error(MPI_ERR_OTHER, "the memory of a segment is no longer mapped");
+    case Outcome::kDenied:
+      throw Error(MPI_ERR_OTHER,
+                  "saving arrays in place needs process_vm_readv, which kernel.yama.ptrace_scope, "
+                  "a seccomp filter or a set-user-ID program denies the engine");
+    case Outcome::kRefused:
+      throw Error(MPI_ERR_OTHER, "another rank could not lock its own segment");
+    case Outcome::kNoFolder:
+      throw Error(MPI_ERR_UNSUPPORTED_OPERATION, "the job was started without --checkpoint-dir");
+    case Outcome::kNoSpace:
+      throw Error(MPI_ERR_NO_SPACE, "the checkpoint folder has no room for '{}'", name.text());
+    case Outcome::kFileError:
+      throw Error(MPI_ERR_IO,
+                  "the checkpoint folder has failed for '{}'; the job's messages say how",
+                  name.text());
+    default:
+      throw Error(MPIX_ERR_UNREACHABLE, "a rank has given the call up");
+  }
+}
+
 CheckpointCall::CheckpointCall(const wire::CheckpointCall& call) : id_(call.call) {
   port::listeners.checkpoints = take_result;
-  results[id_] = {};
+  calls[id_] = {call.name, call.task, read_clock()};
   port::tell_engine(call);
 }
 
 CheckpointCall::~CheckpointCall() { end(); }
 
 void CheckpointCall::end() {
-  const auto ended = results.extract(id_);
-  if (!ended) return;
-  const bool has_window = ended.mapped().outcome == wire::CheckpointOutcome::kNone;
-  port::tell_engine(wire::CheckpointEnd{id_, has_window});
+  const auto ended = calls.extract(id_);
+  if (!ended || ended.mapped().task == Task::kAdvise) return;
+  const bool has_window = ended.mapped().result.outcome == Outcome::kNone;
+  port::tell_engine(wire::CheckpointEnd{id_, has_window, ended.mapped().task == Task::kReserve});
   if (has_window) port::await_done();
 }
 
-std::optional<wire::CheckpointOutcome> CheckpointCall::test(const Comm& members) {
-  const wire::CheckpointOutcome outcome = results.at(id_).outcome;
-  if (outcome != wire::CheckpointOutcome::kCaptured) return outcome;
+// The engine keeps no such call, and needs no word of its end.
+void CheckpointCall::pass_on() { calls.erase(id_); }
+
+std::optional<Outcome> CheckpointCall::test(const Comm& members) {
+  const Outcome outcome = calls.at(id_).result.outcome;
+  if (outcome != Outcome::kCaptured) return outcome;
   auto error = obstacle(&members);
   if (!error) return std::nullopt;
   end();
@@ -58,8 +128,8 @@ std::optional<wire::CheckpointOutcome> CheckpointCall::test(const Comm& members)
 }
 
 wire::CheckpointResult CheckpointCall::await(const Comm* members) {
-  const wire::CheckpointResult& result = results.at(id_);
-  for (port::Waiting waiting; result.outcome == wire::CheckpointOutcome::kNone; port::wait()) {
+  const wire::CheckpointResult& result = calls.at(id_).result;
+  for (port::Waiting waiting; result.outcome == Outcome::kNone; port::wait()) {
     waiting.note([] { return port::Awaited{port::Activity::kCollective}; });
     if (auto error = obstacle(members)) {
       end();
@@ -67,6 +137,22 @@ wire::CheckpointResult CheckpointCall::await(const Comm* members) {
     }
   }
   return result;
+}
+
+void await_results_of_saves(const std::optional<Name>& name) {
+  const auto is_under_way = [&](const auto& each) {
+    return each.second.result.outcome == Outcome::kCaptured &&
+           name.value_or(each.second.name) == each.second.name;
+  };
+  port::wait_until([&] { return std::ranges::none_of(calls, is_under_way); },
+                   [] { return port::Awaited{port::Activity::kCollective}; });
+}
+
+wire::CheckpointResult run_alone(wire::CheckpointCall call) {
+  message::begin_call();
+  await_results_of_saves(call.name);
+  call.call = fresh_contexts(1);
+  return CheckpointCall(call).await(nullptr);
 }
 
 }  // namespace tidelock::mpi::checkpoint

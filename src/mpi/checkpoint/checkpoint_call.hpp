@@ -6,6 +6,14 @@
 
 namespace tidelock::mpi::checkpoint {
 
+using Name = wire::CheckpointName;
+using Outcome = wire::CheckpointOutcome;
+using Task = wire::CheckpointTask;
+
+Name checked_name(const char* text);
+// Throws the error for any outcome but kDone.
+void check(Outcome outcome, const Name& name);
+
 class CheckpointCall {
  public:
   explicit CheckpointCall(const wire::CheckpointCall& call);
@@ -18,12 +26,22 @@ class CheckpointCall {
   // with the window.
   wire::CheckpointResult await(const Comm* members);
   // The same without waiting, once the window has been captured. None until there is a result.
-  std::optional<wire::CheckpointOutcome> test(const Comm& members);
+  std::optional<Outcome> test(const Comm& members);
+  // For kReserve: the turn lasts until the save that has begun has its result.
+  void pass_on();
 
  private:
   void end();
 
   ContextId id_;
 };
+
+// Until this rank's saves in the background have results, for one name or for all. A name's
+// registrar may not have heard of them yet, and must serve this rank's calls in order. They need
+// no further call by any rank.
+void await_results_of_saves(const std::optional<Name>& name);
+
+// A call that is not collective. It gives the call its id.
+wire::CheckpointResult run_alone(wire::CheckpointCall call);
 
 }  // namespace tidelock::mpi::checkpoint

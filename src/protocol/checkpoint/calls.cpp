@@ -3,11 +3,13 @@
 namespace tidelock::protocol::checkpoint {
 
 bool Calls::begin(Rank rank, const wire::CheckpointCall& call, Window window) {
-  const Join note{call.call,   call.task, call.member, call.members,
-                  window.size, call.step, {},          rank};
+  const Join note{call.call, call.task, call.member, call.members, window.size,
+                  call.step, {},        rank,        call.excerpt};
   const auto [place, added] =
       calls_.try_emplace(call.call, Call{call.name, note, std::move(window.memory)});
   if (!added) return false;
+  place->second.began = post_.now;
+  place->second.is_offered = call.offer.machines != 0;
   if (call.veto != Outcome::kNone) {
     veto(call.call, call.veto);
   } else if (call.task == Task::kSync && post_.disk == nullptr) {
@@ -51,9 +53,15 @@ void Calls::receive(const Result& note) {
   // that no byte has changed, but the checkpoint that the call was reading is gone.
   if (call.written && result.outcome == Outcome::kWrongSize) result.outcome = Outcome::kMissing;
   call.join.outcome = result.outcome;
+  result.has_written = call.written;
   call.join.step = result.step;
+  call.join.facts = result.facts;
   call.memory.reset();
   call.captured.reset();
+  if (call.join.task == Task::kSave) {
+    post_.host.save_ended({call.join.rank, call.name, result, post_.now - call.began,
+                           call.join.member == 0, call.is_offered});
+  }
   post_.host.tell(call.join.rank, result);
 }
 
@@ -61,6 +69,7 @@ void Calls::note_captured(CallId id, Image copy) {
   Call& call = calls_.at(id);
   call.memory.reset();
   call.captured = std::move(copy);
+  call.join.facts.pause_ns = std::max<std::int64_t>((post_.now - call.began).count(), 1);
   post_.host.tell(call.join.rank, {id, call.join.step, Outcome::kCaptured});
   join(call);
 }
@@ -83,6 +92,13 @@ Memory* Calls::memory(CallId id, std::int64_t size) const {
   const auto found = calls_.find(id);
   return found == calls_.end() || found->second.join.size != size ? nullptr
                                                                   : found->second.memory.get();
+}
+
+Memory* Calls::memory_for(CallId id, const Stretch& stretch) const {
+  const auto found = calls_.find(id);
+  if (found == calls_.end() || stretch.begin < 0 || stretch.end < stretch.begin) return nullptr;
+  const Call& call = found->second;
+  return stretch.end - stretch.begin <= call.join.size ? call.memory.get() : nullptr;
 }
 
 }  // namespace tidelock::protocol::checkpoint

@@ -19,6 +19,8 @@ class Calls {
   // Null once the call has a result or has ended, because the program may then use the memory.
   // Null too unless the window has that size.
   Memory* memory(CallId id, std::int64_t size) const;
+  // The same, for a window that has room for that stretch of a segment.
+  Memory* memory_for(CallId id, const Stretch& stretch) const;
   // Gives the window back to the program.
   void note_captured(CallId id, Image copy);
   // Null unless it has been captured and has no result yet.
@@ -35,7 +37,9 @@ class Calls {
     std::shared_ptr<Memory> memory;
     std::optional<Image> captured;
     std::optional<Term> joined_in;
+    Time began{};
     bool written = false;
+    bool is_offered = false;
   };
 
   void join(Call& call);

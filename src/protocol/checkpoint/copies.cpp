@@ -49,7 +49,7 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
     }
     return answer(duty, Outcome::kDone);
   }
-  if (order.verb == Verb::kFetch) return start_inflow(duty);
+  if (order.is_for_window()) return start_inflow(duty);
   if (order.verb == Verb::kWrite || order.verb == Verb::kWriteNow) return start_write(duty, tail);
   if (order.verb == Verb::kComplete) {
     const Pull pull{order.serial, order.segment, Pull::Shape::kAll, order.source_copy};

@@ -129,6 +129,7 @@ class Copies {
 
   std::vector<Patch> patches_;
   Buffer piece_;  // of a window that is not mapped, or of a draft
+  Buffer seen_;   // of a window that is being restored
 };
 
 }  // namespace tidelock::protocol::checkpoint

@@ -41,6 +41,11 @@ struct CopyList {
   Listing listing(Turnover now, const Copy& other = {}) const {
     return {edition, save, step, segments.size(), other.serial, other.store, now};
   }
+  std::uint64_t bytes() const {
+    std::uint64_t all = 0;
+    for (const Segment& segment : segments) all += segment.size;
+    return all;
+  }
   // Of the segment that has fewest.
   int surviving(const Post& post) const {
     int fewest = lost ? 0 : 2;

@@ -71,6 +71,7 @@ void Registrar::start_write() {
   write_at_.reset();
   asked_ = {
       {round_, Request::Verb::kCheck, post_.cataloguer_term()}, list_.save, post_.disk->closing};
+  asked_->moment = {list_.step, list_.saved_at};
   asked_->follows_full_disk = std::exchange(found_disk_full_, false);
   Part part{.serial = round_,
             .save = list_.save,
@@ -111,6 +112,8 @@ void Registrar::receive(StoreId /*from*/, const Reply& reply, Bytes locations) {
   if (reply.more != 0) return;
   const Asked asked = *std::exchange(asked_, std::nullopt);
   if (reply.outcome == Outcome::kDone) set_written(reply.save);
+  if (reply.outcome == Outcome::kDone && !asked.writers.empty() && reply.save == asked.save)
+    last_written_ = asked.moment;
   if (reply.outcome == Outcome::kFileError && asked.request.verb == Request::Verb::kCheck)
     set_written({});
   const bool failed = reply.outcome != Outcome::kDone || reply.save != asked.save;
@@ -140,6 +143,7 @@ void Registrar::finish_drop(Outcome outcome) {
     return;
   }
   if (drop.call != 0 && !post_.failed(drop.store)) drops_.emplace(drop.call, drop.store);
+  last_written_ = {};
   commit({});
   phase_ = Phase::kDropping;
 }
@@ -169,7 +173,7 @@ void Registrar::look_up() {
 // The segments become a checkpoint in memory, from which the restore then goes on as any other.
 void Registrar::start_load(const Reply& reply, const std::vector<disk::Location>& locations) {
   if (reply.is_known == 0) return conclude(serving_, Outcome::kFileError);
-  if (locations.empty()) return conclude(serving_, Outcome::kMissing);
+  if (locations.empty()) return conclude_missing();
   // The cataloguer may have moved a segment while it was being read.
   if (!unreadable_.empty() && locations == loading_) {
     for (const auto& [pack, code] : unreadable_) {
@@ -179,20 +183,22 @@ void Registrar::start_load(const Reply& reply, const std::vector<disk::Location>
     }
     return conclude(serving_, Outcome::kFileError);
   }
-  const Call& call = calls_.at(serving_);
-  const auto fits = [&](const auto& each) {
-    return std::cmp_equal(locations[each.first].size, each.second.size);
-  };
-  if (call.size != locations.size() || !std::ranges::all_of(call.members, fits)) {
-    return conclude(serving_, Outcome::kWrongSize);
-  }
+  Call& call = calls_.at(serving_);
+  const auto size = [&](std::size_t i) { return static_cast<std::int64_t>(locations[i].size); };
+  if (!fits(call, size, locations.size())) return;
   start_round(Phase::kLoading);
   loading_ = locations;
   unreadable_.clear();
   next_ = {.step = reply.step, .saved_at = post_.now, .save = reply.save, .edition = round_};
-  for (const auto& [i, member] : call.members) {
-    next_.segments.push_back({member.size, {Copy{round_, member.store}}});
-    order(member.store, {.verb = Verb::kLoad, .segment = i, .size = member.size},
+  for (std::uint32_t i = 0; i < locations.size(); ++i) {
+    // A read brings it all in, for the reads that follow.
+    const Member& member = call.members.at(call.task == Task::kRead ? 0 : i);
+    const StoreId store =
+        call.task == Task::kRead && member.excerpt.segment != i
+            ? post_.layout.draw_partner(name_, member.store, i).value_or(member.store)
+            : member.store;
+    next_.segments.push_back({size(i), {Copy{round_, store}}});
+    order(store, {.verb = Verb::kLoad, .segment = i, .size = size(i)},
           wire::bytes_of(locations[i]));
   }
 }
@@ -200,6 +206,7 @@ void Registrar::start_load(const Reply& reply, const std::vector<disk::Location>
 void Registrar::finish_load() {
   if (!unreadable_.empty()) return look_up();
   written_ = next_.save;
+  last_written_ = {next_.step, next_.saved_at};
   commit(std::exchange(next_, {}));
   is_fresh_from_disk_ = true;
   review_at_ = post_.now;

@@ -19,6 +19,16 @@ struct Window {
   std::int64_t size = 0;
 };
 
+// A save of the store's own rank.
+struct EndedSave {
+  Rank rank = 0;
+  wire::CheckpointName name;
+  wire::CheckpointResult result;
+  Time duration{};
+  bool is_first_member = false;
+  bool was_offered = false;  // so the program gets no error
+};
+
 class BlockPool;
 class Disk;
 class SendQueue;
@@ -44,6 +54,7 @@ class Host {
   // True of any failure that the sender of a record had heard of, before that record is received.
   virtual bool has_failed(Rank rank) = 0;
   virtual void checkpoint_event(const CheckpointEvent& event) = 0;
+  virtual void save_ended(const EndedSave& /*save*/) {}
   // About the same on every machine.
   virtual Time shared_time() = 0;
   // Null if the job has no checkpoint folder.

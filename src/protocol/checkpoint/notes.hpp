@@ -1,6 +1,7 @@
 // What stores say to each other. Each record is an Envelope, and then the note that it names.
 #pragma once
 
+#include "data/run.hpp"
 #include "protocol/disk/catalog.hpp"
 #include "wire/checkpoint.hpp"
 
@@ -9,6 +10,8 @@ namespace tidelock::protocol::checkpoint {
 using Name = wire::CheckpointName;
 using Outcome = wire::CheckpointOutcome;
 using Task = wire::CheckpointTask;
+using Facts = wire::CheckpointFacts;
+using Excerpt = wire::CheckpointExcerpt;
 using disk::SaveId;
 using CallId = ContextId;
 using StoreId = Place;
@@ -90,6 +93,8 @@ struct Join {
   std::int64_t step = 0;
   Outcome outcome{};  // a veto, or what an earlier registrar said
   Rank rank = 0;
+  Excerpt excerpt;
+  Facts facts;  // that came with that outcome
 };
 
 struct Leave {
@@ -127,7 +132,8 @@ struct Order {
     kComplete,  // that copy, for want of a partner
     kCopy,      // from `source`
     kSettle,    // on the copy `keep`, and free any other
-    kFetch,     // into the member's window, from `source`
+    kFetch,     // `stretch` into the member's window, from `source`
+    kCompare,   // the same, but the window must have those bytes already
     kWrite,     // the copy `keep` into a pack. The Part to be filled in follows
     kWriteNow,  // the same, for a sync
     kDoubt,     // that `keep` is still listed, until it is settled on again. If optional, a
@@ -149,6 +155,9 @@ struct Order {
   SaveId unwritten;                // the save that the store is to await on disk, if any
   Listing listing;                 // of `keep`
   Listing next;                    // of the save that this is part of, if any. It names no `other`
+  Stretch stretch = Stretch::everything();  // of the segment
+
+  bool is_for_window() const { return verb == Verb::kFetch || verb == Verb::kCompare; }
 };
 
 struct Answer {
@@ -263,6 +272,7 @@ struct Pull {
   std::uint32_t segment = 0;
   Shape shape{};
   Serial copy = 0;
+  Stretch stretch = Stretch::everything();  // the pieces that meet it are sent
 };
 
 // Tells the registrar that a repair's transfer must wait for its turn: see SendQueue.

@@ -75,14 +75,17 @@ void Registrar::receive(StoreId from, const Join& join) {
   Call& call =
       calls_.try_emplace(join.call, Call{join.task, join.members, join.step}).first->second;
   if (join.members != call.size ||
-      !call.members.try_emplace(join.member, Member{from, join.size, join.rank}).second) {
+      !call.members.try_emplace(join.member, Member{from, join.size, join.rank, join.excerpt})
+           .second) {
     return;
   }
   call.present.insert(from);
+  call.facts.pause_ns = std::max(call.facts.pause_ns, join.facts.pause_ns);
   if (call.outcome != Outcome::kNone) {
-    post_.send(from, name_, Result{{join.call, call.step, call.outcome}});
+    post_.send(from, name_, Result{{join.call, call.step, call.outcome, 0, call.facts}});
   } else if (join.outcome != Outcome::kNone) {
     call.step = join.step;
+    call.facts = join.facts;
     conclude(join.call, join.outcome);
   } else if (call.members.size() == call.size) {
     queue_.push_back(join.call);
@@ -126,7 +129,7 @@ void Registrar::conclude(CallId id, Outcome outcome) {
   Call& call = found->second;
   call.outcome = outcome;
   for (const StoreId store : call.present)
-    post_.send(store, name_, Result{{id, call.step, outcome}});
+    post_.send(store, name_, Result{{id, call.step, outcome, 0, call.facts}});
 }
 
 void Registrar::receive(StoreId from, const Answer& answer) {
@@ -321,7 +324,10 @@ void Registrar::describe(Snapshot& snapshot) const {
       CheckpointSnapshot{std::string(name_.text()), list_.step, list_.surviving(post_),
                          post_.now - list_.saved_at, list_.segments.size()});
   entry.on_disk = on_disk();
-  for (const Segment& segment : list_.segments) entry.bytes += segment.size;
+  entry.bytes = list_.bytes();
+  const bool is_written = entry.on_disk == OnDisk::kYes;
+  entry.disk_step = is_written ? list_.step : last_written_.step;
+  entry.disk_age = is_written ? entry.age : post_.now - last_written_.saved_at;
 }
 
 }  // namespace tidelock::protocol::checkpoint

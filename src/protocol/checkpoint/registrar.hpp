@@ -4,9 +4,9 @@
 // again, except for drops that have been decided. A machine that is established ahead of a living
 // registrar has been its successor, and takes over in the same way.
 //
-// registrar.cpp follows calls, failures and successors. rounds.cpp saves, restores and copies
-// again. disk_rounds.cpp writes, syncs and loads. census.cpp makes a lost list again.
-// recording.cpp tells the recorders.
+// registrar.cpp follows calls, failures and successors. rounds.cpp saves, drops and copies again.
+// restores.cpp restores and reads. disk_rounds.cpp writes, syncs and loads. census.cpp makes a lost
+// list again. recording.cpp tells the recorders.
 #pragma once
 
 #include "protocol/checkpoint/term_state.hpp"
@@ -67,7 +67,7 @@ class Registrar : TermState {
   void check_membership();
   void start_drop();
   void continue_drop();
-  void serve_as_member(const Call& call);
+  void serve_as_member(Call& call);
   void drop_from_memory();
   bool review();
   void start_round(Phase phase);
@@ -89,9 +89,16 @@ class Registrar : TermState {
   bool start_repair();
   void put_repair_off();
   void finish_repair();
-  void start_restore(const Call& call);
-  void continue_restore();
   void note_failure(StoreId store, const Order& order, const Answer& answer);
+
+  // restores.cpp
+  void note_facts(Call& call) const;
+  bool fits(Call& call, const std::function<std::int64_t(std::size_t)>& size, std::size_t segments);
+  void conclude_missing();
+  void start_restore(Call& call);
+  void want_segments(const Call& call);
+  void continue_restore();
+  void order_fetch(const Call& call, std::uint32_t segment, const Member& member);
 
   // census.cpp
   bool may_be_witness(std::uint32_t segment) const;
@@ -143,6 +150,7 @@ class Registrar : TermState {
   std::set<Holder> dropped_;  // of the copies that those drops may have yet to free
   bool counted_ = false;      // in Disk::unwritten
   int announced_ = 2;
+  Moment last_written_;  // as far as this store knows
 };
 
 }  // namespace tidelock::protocol::checkpoint

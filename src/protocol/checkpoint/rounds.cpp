@@ -1,4 +1,4 @@
-// The rounds of orders by which a registrar saves, restores, drops and copies again. A round ends
+// The rounds of orders by which a registrar saves, drops and copies again. A round ends
 // when each order is answered or its store has failed. The next then orders whatever is still
 // lacking.
 #include "protocol/checkpoint/registrar.hpp"
@@ -95,7 +95,8 @@ void Registrar::serve(const Call& call) {
     conclude(serving_, Outcome::kAbandoned);
   } else if (call.task == Task::kSave) {
     start_save(call);
-  } else if (call.task == Task::kRestore || (call.task == Task::kSync && post_.disk != nullptr)) {
+  } else if (call.task == Task::kRestore || call.task == Task::kRead ||
+             (call.task == Task::kSync && post_.disk != nullptr)) {
     check_membership();
   } else {
     start_drop();
@@ -117,12 +118,13 @@ void Registrar::start_drop() {
 }
 
 void Registrar::continue_drop() {
-  post_.disk != nullptr && !drops_.contains(serving_) ? check_membership() : drop_from_memory();
+  const bool is_on_disk = post_.disk != nullptr && calls_.at(serving_).task != Task::kForget;
+  is_on_disk && !drops_.contains(serving_) ? check_membership() : drop_from_memory();
 }
 
 // This machine was still one of the job's after the call was made.
-void Registrar::serve_as_member(const Call& call) {
-  if (call.task == Task::kRestore) return start_restore(call);
+void Registrar::serve_as_member(Call& call) {
+  if (call.task == Task::kRestore || call.task == Task::kRead) return start_restore(call);
   phase_ = Phase::kIdle;
   if (call.task == Task::kSync) {
     syncs_[std::exchange(serving_, 0)] = {list_.save, post_.next_serial(name_)};
@@ -243,7 +245,7 @@ void Registrar::pass_over_silent_holders() {
   std::erase_if(awaited_, [&](const auto& each) {
     const auto& [store, segment] = each.first;
     const Order& order = each.second;
-    if (order.verb == Verb::kFetch && has_better_source(store, order)) {
+    if (order.is_for_window() && has_better_source(store, order)) {
       done_[segment] = false;
       return true;
     }
@@ -314,7 +316,10 @@ void Registrar::continue_save() {
   }
   if (!awaited_.empty() || doubt_the_rest()) return;
   next_.saved_at = post_.now;
+  Call& call = calls_.at(serving_);
+  call.facts.is_progress = list_.blank() || next_.step > list_.step;
   commit(std::exchange(next_, {}));
+  note_facts(call);
   if (is_unwritten()) record(0);
   announced_ = list_.surviving(post_);
   ahead_of_repair_ = 0;
@@ -406,46 +411,6 @@ void Registrar::finish_repair() {
   phase_ = Phase::kIdle;
 }
 
-// No byte moves until every holder has shown that it is still there, or is known to have failed.
-void Registrar::start_restore(const Call& call) {
-  const std::vector<Segment>& segments = list_.segments;
-  if (post_.disk != nullptr && !is_in_memory()) return look_up();
-  if (segments.empty()) return conclude(serving_, Outcome::kMissing);
-  const auto fits = [&](const auto& each) { return segments[each.first].size == each.second.size; };
-  if (call.size != segments.size() || !std::ranges::all_of(call.members, fits)) {
-    return conclude(serving_, Outcome::kWrongSize);
-  }
-  done_.assign(call.size, false);
-  unsettle_all();
-  settle(Phase::kFetching);
-}
-
-void Registrar::continue_restore() {
-  Call& call = calls_.at(serving_);
-  const bool fetched = std::ranges::count(done_, false) == 0;
-  if (fetched) call.step = list_.step;
-  if (!fetched && post_.disk != nullptr && !is_in_memory()) return look_up();
-  if (fetched || list_.surviving(post_) == 0) {
-    return conclude(serving_, fetched ? Outcome::kDone : Outcome::kMissing);
-  }
-  start_round(Phase::kFetching);
-  for (const auto& [i, member] : call.members) {
-    if (done_[i]) continue;
-    done_[i] = true;
-    const auto& [first, second] = list_.segments[i].copies;
-    const auto merit = [&, here = member.store.machine](const Copy& each) {
-      return std::tuple(each.survives(post_), each.store.machine == here,
-                        post_.layout.is_prompt(each.store));
-    };
-    const Copy& copy = merit(second) > merit(first) ? second : first;
-    order(member.store, {.verb = Verb::kFetch,
-                         .segment = i,
-                         .size = member.size,
-                         .source_copy = copy.serial,
-                         .source = copy.store});
-  }
-}
-
 void Registrar::note_failure(StoreId store, const Order& order, const Answer& answer) {
   if (answer.source_failed != 0) post_.hear_failed(order.source);
   const auto strike = [&](StoreId holder, CopyList& list) {
@@ -477,6 +442,7 @@ void Registrar::note_failure(StoreId store, const Order& order, const Answer& an
              answer.outcome != Outcome::kAbandoned) {
     refuse_save(answer.outcome);
   } else {
+    if (order.verb == Verb::kCompare) calls_.at(serving_).facts.misfit = order.segment;
     conclude(serving_, source_lacks_it ? Outcome::kAbandoned : answer.outcome);
   }
 }

@@ -15,6 +15,7 @@ class TermState {
     StoreId store;
     std::int64_t size = 0;
     Rank rank = 0;
+    Excerpt excerpt;
   };
 
   struct Call {
@@ -24,6 +25,7 @@ class TermState {
     std::map<std::uint32_t, Member> members;
     std::set<StoreId> present;  // those that have neither left nor failed
     Outcome outcome = Outcome::kNone;
+    Facts facts;
   };
 
   // What the last round was for.
@@ -43,11 +45,18 @@ class TermState {
     kLoading
   };
 
+  // Of a save.
+  struct Moment {
+    std::int64_t step = -1;
+    Time saved_at{};
+  };
+
   // Of the cataloguer, and unanswered.
   struct Asked {
     Request request;
     SaveId save;  // that the list then had
     bool closing = false;
+    Moment moment;              // of that save
     std::set<StoreId> writers;  // whose Parts are the request, if it is to write that save
     bool follows_full_disk = false;
     std::vector<disk::Location> locations;
@@ -90,8 +99,9 @@ class TermState {
   std::map<Holder, Order> awaited_;
   std::set<Holder> unsettled_;  // may hold something that is not listed
   CopyList next_;
-  std::vector<bool> done_;  // segments that are fetched, or that are complete without a partner
-  std::set<Holder> sure_;   // of copies that `next_` does not list, and not yet in doubt
+  std::vector<bool> done_;     // segments that are fetched, or that are complete without a partner
+  bool is_comparing_ = false;  // a restore, which has yet to write
+  std::set<Holder> sure_;      // of copies that `next_` does not list, and not yet in doubt
 
   std::optional<Recording> recording_;
   std::map<StoreId, Notice> told_;  // recorders that await a save on disk

@@ -19,11 +19,23 @@ void map_pages(Bytes piece) {
   }
 }
 
-bool write(Memory& memory, std::int64_t offset, Bytes bytes) {
-  if (std::memcmp(bytes.data(), zeros(), bytes.size()) == 0 &&
-      memory.is_hole(offset, std::ssize(bytes))) {
+// Null if the bytes cannot be had.
+const std::byte* read(Memory& memory, const Run& run, Buffer& spare) {
+  if (memory.is_hole(run.offset, run.length)) return zeros();
+  if (memory.base() != nullptr) return memory.base() + run.offset;
+  spare.resize(kPieceBytes);
+  return memory.read({&run, 1}, spare.data()) == Memory::Result::kDone ? spare.data() : nullptr;
+}
+
+bool has(Memory& memory, std::int64_t offset, Bytes bytes, Buffer& spare) {
+  const std::byte* there = read(memory, {offset, std::ssize(bytes)}, spare);
+  return there != nullptr && std::memcmp(bytes.data(), there, bytes.size()) == 0;
+}
+
+// Zeros that are there already are not written, since they may take no memory.
+bool write(Memory& memory, std::int64_t offset, Bytes bytes, Buffer& spare) {
+  if (std::memcmp(bytes.data(), zeros(), bytes.size()) == 0 && has(memory, offset, bytes, spare))
     return true;
-  }
   if (memory.base() != nullptr) {
     map_pages({memory.base() + offset, bytes.size()});
     std::ranges::copy(bytes, memory.base() + offset);
@@ -31,14 +43,6 @@ bool write(Memory& memory, std::int64_t offset, Bytes bytes) {
   }
   const Run run{offset, std::ssize(bytes)};
   return memory.write({&run, 1}, bytes.data()).result == Memory::Result::kDone;
-}
-
-// Null if the bytes cannot be had.
-const std::byte* read(Memory& memory, const Run& run, Buffer& spare) {
-  if (memory.is_hole(run.offset, run.length)) return zeros();
-  if (memory.base() != nullptr) return memory.base() + run.offset;
-  spare.resize(kPieceBytes);
-  return memory.read({&run, 1}, spare.data()) == Memory::Result::kDone ? spare.data() : nullptr;
 }
 
 // For transfers that share their link with epochs. Returns the bytes that it has sent.
@@ -60,14 +64,15 @@ std::size_t send_small(Post& post, StoreId to, const Name& name, Piece piece,
 void Copies::start_inflow(const Duty& duty) {
   const Order& order = duty.order;
   const auto replaced = std::ranges::find_if(inflows_, [&](const Duty& each) {
-    return each.order.verb == Verb::kFetch && each.order.call == order.call;
+    return each.order.is_for_window() && each.order.call == order.call;
   });
   if (replaced != inflows_.end()) end_inflow(replaced, Outcome::kAbandoned);
   if (post_.failed(order.source)) return answer(duty, Outcome::kMissing, true);
-  const Shape shape = order.verb == Verb::kFetch ? Shape::kAll
-                      : order.changes_only != 0  ? Shape::kChanges
-                                                 : Shape::kAllButZeros;
-  post_.send(order.source, duty.name, Pull{order.serial, order.segment, shape, order.source_copy});
+  const Shape shape = order.is_for_window()     ? Shape::kAll
+                      : order.changes_only != 0 ? Shape::kChanges
+                                                : Shape::kAllButZeros;
+  post_.send(order.source, duty.name,
+             Pull{order.serial, order.segment, shape, order.source_copy, order.stretch});
   inflows_.push_back(duty);
 }
 
@@ -112,12 +117,20 @@ Outcome Copies::take(const Duty& inflow, const Changes& changes) {
     Effort unmetered = 0;  // the host bounds how many records a turn takes
     return draft->add(changes, post_.host, unmetered) ? Outcome::kNone : Outcome::kNoMemory;
   }
-  Memory* memory = calls_.memory(inflow.order.call, inflow.order.size);
+  const Stretch& wanted = inflow.order.stretch;
+  Memory* memory = calls_.memory_for(inflow.order.call, wanted);
   if (memory == nullptr) return Outcome::kAbandoned;
-  calls_.note_written(inflow.order.call);
-  bool written = true;
-  changes.for_each([&](std::int64_t at, Bytes bytes) { written &= write(*memory, at, bytes); });
-  return written ? Outcome::kNone : Outcome::kFault;
+  const bool writes = inflow.order.verb == Verb::kFetch;
+  if (writes) calls_.note_written(inflow.order.call);
+  bool is_there = true;
+  changes.for_each([&](std::int64_t at, Bytes bytes) {
+    const Stretch part = wanted.within({at, at + std::ssize(bytes)});
+    if (part.empty()) return;
+    is_there &=
+        (writes ? write : has)(*memory, part.begin - wanted.begin,
+                               bytes.subspan(part.begin - at, part.end - part.begin), seen_);
+  });
+  return is_there ? Outcome::kNone : writes ? Outcome::kFault : Outcome::kWrongSize;
 }
 
 void Copies::receive(StoreId from, const Name& name, const Last& last) {
@@ -157,7 +170,9 @@ void Copies::end_unwanted_inflows() {
 }
 
 void Copies::receive(StoreId from, const Name& name, const Pull& pull) {
-  outflows_.push_back({.name = name, .to = from, .pull = pull, .credit = credit_});
+  const std::int64_t first =
+      std::max<std::int64_t>(pull.stretch.begin, 0) / kPieceBytes * kPieceBytes;
+  outflows_.push_back({.name = name, .to = from, .pull = pull, .next = first, .credit = credit_});
   // A call that blocks reads its window as it sends, and a silent receiver would keep its turn.
   const Slot* slot = find(name, pull.segment);
   const bool is_save = slot != nullptr && slot->drafted == pull.copy;
@@ -235,7 +250,8 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   const std::int64_t offset = outflow.next;
   const std::int64_t length =
       std::min(kPieceBytes, (own ? own->size() : slot->image.size) - offset);
-  if (length == 0) {
+  if (own != nullptr && offset > own->reached()) return Outcome::kFault;
+  if (length <= 0 || (own == nullptr && offset >= pull.stretch.end)) {
     if (own != nullptr && !std::exchange(slot->complete, true)) own->finish();
     return Outcome::kDone;
   }

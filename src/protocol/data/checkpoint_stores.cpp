@@ -1,12 +1,18 @@
 #include "protocol/data/checkpoint_stores.hpp"
 
+#include <system_error>
+
+#include "protocol/checkpoint/arrays.hpp"
 #include "protocol/checkpoint/block_pool.hpp"
+#include "protocol/checkpoint/pacer.hpp"
 #include "protocol/checkpoint/store.hpp"
 
 namespace tidelock::protocol {
 
 using checkpoint::CheckpointStore;
+using checkpoint::Outcome;
 using checkpoint::Readiness;
+using checkpoint::Task;
 
 // About four slices long, so that saves take a small share of threads that are all busy.
 constexpr Time kSlicePatience = 2ms;
@@ -26,6 +32,7 @@ struct CheckpointStores::Local final : checkpoint::Host {
     return all.links_.append(*turn, {to.machine, all.links_.index_of(slot)}, header);
   }
   void tell(Rank rank, const wire::CheckpointResult& result) override {
+    is_saving_behind = result.outcome == Outcome::kCaptured;
     all.router_.tell(*turn, rank, result);
   }
   checkpoint::Block allocate(std::size_t bytes) override { return all.pool_->take(bytes); }
@@ -42,8 +49,11 @@ struct CheckpointStores::Local final : checkpoint::Host {
     return question <= all.settled_question_.load();
   }
   bool has_failed(Rank rank) override {
-    return all.ends_.is_rank(rank) && all.ends_.is_fenced(rank);
+    const Directory& directory = all.context_.directory;
+    return all.ends_.is_rank(rank) &&
+           (all.ends_.is_fenced(rank) || directory.world(directory.world_of(rank)).has_ended);
   }
+  void save_ended(const checkpoint::EndedSave& save) override { all.save_ended(save); }
   Time shared_time() override { return all.context_.lease_clock.read(turn->now); }
   void checkpoint_event(const CheckpointEvent& event) override {
     all.control_.checkpoint_event(event);
@@ -66,6 +76,7 @@ struct CheckpointStores::Local final : checkpoint::Host {
   std::size_t machines = 0;    // that the store has been told of
   std::size_t changes = 0;     // likewise
   bool slice_queued = false;
+  bool is_saving_behind = false;  // the caller, which computes meanwhile
   std::atomic<bool> wants_tick = false;
   std::atomic<bool> is_drained = false;
   std::atomic<std::size_t> followed = 0;  // the changes after which its lists have come to rest
@@ -88,6 +99,11 @@ CheckpointStores::CheckpointStores(DataPath& data, Host& host, Control& control)
       pool_(std::make_shared<checkpoint::BlockPool>(std::bind_front(&Host::allocate, &host),
                                                     std::bind_front(&Host::has_room_for, &host))),
       send_queue_(std::make_unique<checkpoint::SendQueue>()),
+      pacer_(std::make_unique<checkpoint::Pacer>(
+          context_.directory.start().checkpoint_every, context_.clock.now().running,
+          [this](std::size_t bytes) {
+            return host_.has_room_for(bytes - std::min(bytes, pool_->spare_bytes()));
+          })),
       machines_(context_.directory.machines()),
       by_slot_(checkpoint::stores_on(context_.directory.machine(context_.self))) {
   const auto take = [this](Turn& turn, const data::SharedLink& link, const wire::Record& record) {
@@ -144,7 +160,10 @@ void CheckpointStores::with_store(Turn& turn, SlotId slot, const Action& action)
   held.turn = &turn;
   held.now = std::max(held.now, turn.now.running);
   bring_up_to_date(held);
+  const bool was_saving_behind = held.is_saving_behind;
   action(held.store);
+  if (was_saving_behind)
+    pacer_->note_work(held.caller.value(), context_.clock.now().running - turn.now.running);
   held.is_drained.store(held.store.is_drained(), std::memory_order_relaxed);
   held.followed = held.store.is_moving_lists() ? 0 : held.changes;
   turn.stop_writing();
@@ -186,13 +205,21 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
     const auto end = record.as<wire::CheckpointEnd>();
     if (!end) return false;
     with_store(turn, slot, [&](CheckpointStore& store) { store.end_call(end->call); });
+    if (end->ends_turn != 0) pacer_->release(rank);
     if (end->wants_done != 0) router_.tell(turn, rank, wire::Done{});
     return true;
   }
-  const auto asked = record.as<wire::CheckpointCall>();
+  auto asked = record.as<wire::CheckpointCall>();
   if (!asked || !asked->is_sound()) return false;
+  if (asked->task >= Task::kAdvise) {
+    pace(turn, rank, *asked);
+    return true;
+  }
+  if (asked->task == Task::kSave) pacer_->save_began(rank);
   checkpoint::Window window;
-  if (asked->has_window()) {
+  if (asked->has_window() && asked->window == 0) {
+    window = open_arrays(rank, *asked);
+  } else if (asked->has_window()) {
     ranks_.with_server(turn, rank, [&](Server& server) {
       std::tie(window.memory, window.size) = server.share_memory(rank, asked->window);
     });
@@ -205,12 +232,70 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
   return true;
 }
 
+void CheckpointStores::pace(Turn& turn, Rank rank, const wire::CheckpointCall& call) {
+  wire::CheckpointResult result{.call = call.call, .outcome = Outcome::kDone};
+  if (call.task == Task::kAdvise) {
+    const auto interval = pacer_->advise(rank, call.offer, context_.clock.now().running);
+    result.interval_ns = interval ? interval->count() : -1;
+  } else if (!pacer_->reserve(rank, call.window, call.offer)) {
+    result.outcome = Outcome::kNoMemory;
+  }
+  router_.tell(turn, rank, result);
+}
+
+// Vetoes the call if it fails.
+checkpoint::Window CheckpointStores::open_arrays(Rank rank, wire::CheckpointCall& call) {
+  checkpoint::Window window;
+  Outcome failure = Outcome::kFault;
+  try {
+    const wire::Expose all{.backing = wire::Backing::kProcess, .mark = call.arrays.mark};
+    window = checkpoint::open_arrays(host_.open_memory(rank, all), call.arrays);
+  } catch (const std::system_error&) {
+    failure = Outcome::kDenied;
+  } catch (const std::bad_alloc&) {
+    failure = Outcome::kNoMemory;
+  }
+  if (!window.memory) call.veto = failure;
+  return window;
+}
+
+void CheckpointStores::save_ended(const checkpoint::EndedSave& save) {
+  const Outcome outcome = save.result.outcome;
+  pacer_->save_ended(save.rank, outcome == Outcome::kDone);
+  const bool has_failed = outcome == Outcome::kNoMemory && save.was_offered;
+  if (!save.is_first_member || (outcome != Outcome::kDone && !has_failed)) return;
+  const wire::CheckpointFacts& facts = save.result.facts;
+  control_.checkpoint_event(
+      {.name = std::string(save.name.text()),
+       .step = save.result.step,
+       .save = SaveReport{.rank = save.rank,
+                          .bytes = facts.bytes,
+                          .pause = facts.pause_ns != 0 ? Time(facts.pause_ns) : save.duration,
+                          .duration = save.duration,
+                          .is_progress = facts.is_progress != 0,
+                          .lacked_memory = has_failed}});
+}
+
 void CheckpointStores::end_calls(Turn& turn, Rank rank) {
-  Local* held = find(context_.directory.slot_of(rank));
-  if (held == nullptr) return;
-  with_store(turn, held->slot, [&](CheckpointStore& store) {
-    if (held->caller == rank) store.rank_ended();
-  });
+  if (Local* held = find(context_.directory.slot_of(rank))) {
+    with_store(turn, held->slot, [&](CheckpointStore& store) {
+      if (held->caller != rank) return;
+      store.rank_ended();
+      held->is_saving_behind = false;
+    });
+  }
+  pacer_->rank_ended(rank);
+}
+
+void CheckpointStores::count_machines() {
+  const Directory& directory = context_.directory;
+  std::size_t live = 0;
+  std::size_t lost = 0;
+  for (MachineId machine = 0; machine < directory.machines(); ++machine) {
+    if (!directory.has_joined(machine) || directory.has_retired(machine)) continue;
+    ++(is_final(context_.state(machine)) ? lost : live);
+  }
+  pacer_->count_machines(live, lost);
 }
 
 void CheckpointStores::machine_changed(MachineId machine) {
@@ -264,6 +349,8 @@ void CheckpointStores::tick() {
       std::exchange(machines_, known) != known) {
     machine_changed(static_cast<MachineId>(known - 1));
   }
+  if (const std::size_t changes = changes_; std::exchange(counted_changes_, changes) != changes)
+    count_machines();
   check_lists();
   tick_pool();
   for (Local* held : by_slot_) {

@@ -13,6 +13,7 @@ namespace tidelock::protocol {
 namespace checkpoint {
 class BlockPool;
 class CheckpointStore;
+class Pacer;
 }  // namespace checkpoint
 
 class CheckpointStores {
@@ -20,6 +21,10 @@ class CheckpointStores {
   // Any thread may call these.
   class Host {
    public:
+    // Throws std::system_error if the bytes cannot be reached.
+    virtual std::unique_ptr<Memory> open_memory(Rank /*rank*/, const wire::Expose& /*window*/) {
+      return nullptr;
+    }
     // For the copies of checkpoints. Null if memory is short.
     virtual checkpoint::Block allocate(std::size_t /*bytes*/) { return nullptr; }
     virtual bool has_room_for(std::size_t /*bytes*/) { return true; }
@@ -47,6 +52,7 @@ class CheckpointStores {
   // Once this returns, no store touches the rank's windows.
   void end_calls(Turn& turn, Rank rank);
   void describe(Turn& turn, Snapshot& snapshot);
+  checkpoint::Pacer& pacer() { return *pacer_; }
 
   // These leave the work to the workers, so that the control plane waits for no store's slice.
   void machine_changed(MachineId machine);  // after the data path has been told
@@ -72,6 +78,10 @@ class CheckpointStores {
   Local* find(SlotId slot) { return by_slot_[number_of(slot)].load(); }
   Local& store_of(SlotId slot);
   void with_store(Turn& turn, SlotId slot, const Action& action);
+  void pace(Turn& turn, Rank rank, const wire::CheckpointCall& call);
+  checkpoint::Window open_arrays(Rank rank, wire::CheckpointCall& call);
+  void save_ended(const checkpoint::EndedSave& save);
+  void count_machines();
   void bring_up_to_date(Local& held);
   void check_lists();
   void tick_pool();
@@ -88,11 +98,13 @@ class CheckpointStores {
   Control& control_;
   const std::shared_ptr<checkpoint::BlockPool> pool_;
   const std::unique_ptr<checkpoint::SendQueue> send_queue_;
+  const std::unique_ptr<checkpoint::Pacer> pacer_;
   Time pool_tick_at_{};
 
   std::atomic<std::uint64_t> last_question_ = 0;
   std::atomic<std::uint64_t> settled_question_ = 0;
   std::size_t machines_;  // at the last tick
+  std::size_t counted_changes_ = SIZE_MAX;
   std::vector<std::atomic<Local*>> by_slot_;
   std::atomic<std::size_t> changes_ = 0;
   std::function<void()> awaiting_lists_;

@@ -1,0 +1,117 @@
+#include "mpi/checkpoint/joint_call.hpp"
+
+#include <mpi-ext.h>
+
+#include <bit>
+
+#include "mpi/checkpoint/last_saves.hpp"
+#include "mpi/collective/collective.hpp"
+#include "mpi/message/finalize_probe.hpp"
+#include "mpi/message/progress.hpp"
+#include "mpi/port/account.hpp"
+
+namespace tidelock::mpi::checkpoint {
+namespace {
+
+// If ranks have different errors, all give the one that comes first here.
+constexpr std::array kErrors{
+    MPI_ERR_ARG,          MPI_ERR_BUFFER,          MPI_ERR_RMA_FLAVOR,   MPI_ERR_RMA_SYNC,
+    MPIX_ERR_PROC_FAILED, MPIX_ERR_REVOKED,        MPIX_ERR_UNREACHABLE, MPIX_ERR_NO_CHECKPOINT,
+    MPI_ERR_SIZE,         MPIX_ERR_LOCK_RECLAIMED, MPI_ERR_NO_MEM,       MPI_ERR_IO,
+    MPI_ERR_OTHER};
+
+// What one rank asks for, or all of them.
+struct Wish {
+  ContextId call = 0;
+  Name name;
+  std::int64_t step = 0;
+  Task task{};
+  bool in_background = false;
+  bool unanimous = true;
+  bool sound = true;
+  bool stale = false;
+};
+
+Wish combine(const Wish& lower, const Wish& higher) {
+  Wish both = lower;
+  both.sound &= higher.sound;
+  both.stale |= higher.stale;
+  both.unanimous &= higher.unanimous && lower.name == higher.name && lower.step == higher.step &&
+                    lower.task == higher.task && lower.in_background == higher.in_background;
+  return both;
+}
+
+}  // namespace
+
+void start_agreeing(Agreement& agreement, Comm& comm, const std::optional<Error>& error) {
+  const int mine = error ? error->error_class() : MPI_SUCCESS;
+  const auto place = std::ranges::find(kErrors.begin(), kErrors.end() - 1, mine) - kErrors.begin();
+  agreement.start(comm, kCreationSeries, comm.everyone,
+                  Ballot{.flags = ~(std::uint64_t{error.has_value()} << place)});
+}
+
+void check_agreed(const Agreement& agreement, const Comm& comm, const std::optional<Error>& error) {
+  if (agreement.error() != nullptr) throw Error(*agreement.error());
+  const Ballot& decision = agreement.decision;
+  if (!decision.failed.empty()) {
+    const Rank rank = comm.everyone->job_rank(static_cast<int>(decision.failed.front()));
+    if (!port::failed(rank)) throw message::absence_of(rank);
+    throw Error(MPIX_ERR_PROC_FAILED, "rank {} has failed", decision.failed.front());
+  }
+  if (~decision.flags == 0) return;
+  const int first = kErrors.at(std::countr_one(decision.flags));
+  if (error && first == error->error_class()) throw Error(*error);
+  throw Error(first, "the call failed at another rank");
+}
+
+void JointCall::run(const char* name) {
+  const bool is_save = request.task == Task::kSave;
+  const port::Spending spending(is_save ? port::Use::kSaving : port::Use::kRecovering);
+  if (is_save) port::note_step(request.step);
+  std::optional<Error> error;
+  Wish wish{.call = fresh_contexts(1),
+            .step = request.step,
+            .task = request.task,
+            .in_background = request.in_background != 0};
+  attempt(error, [&] {
+    wish.name = request.name = checked_name(name);
+    if (request.step < 0) throw Error(MPI_ERR_ARG, "step {} is negative", request.step);
+    prepare();
+    await_results_of_saves(request.name);
+    wish.stale = is_stale_name != nullptr && is_stale_name(request.name.text());
+  });
+  wish.sound = !error;
+  attempt(error, [&] {
+    wish = collective::allreduce_value(comm_, wish, combine);
+    if (!wish.unanimous) throw Error(MPI_ERR_ARG, "the ranks gave different names or steps");
+  });
+  if (!error && wish.sound && !(wish.stale && is_save)) {
+    if (is_save) note_saver(request.name, comm_.everyone);
+    request.call = wish.call;
+    request.member = comm_.rank();
+    request.members = comm_.size();
+    attempt(error, [&] { take_part(); });
+    // The others wait for it to join.
+    request.veto = Outcome::kRefused;
+    if (!call) call = std::make_unique<CheckpointCall>(request);
+  }
+  Agreement agreement;
+  start_agreeing(agreement, comm_, error);
+  agreement.wait_until_done();
+  check_agreed(agreement, comm_, error);
+}
+
+void JointCall::join() {
+  call = std::make_unique<CheckpointCall>(request);
+  result = call->await(&comm_);
+}
+
+// A rank that was captured sooner may have voted and then died. Only a later agreement can show
+// that.
+void JointCall::check_result() const {
+  const bool is_open = result.outcome == Outcome::kCaptured ||
+                       (request.in_background != 0 && result.outcome == Outcome::kAbandoned);
+  if (!is_open) check(result.outcome, request.name);
+}
+
+}  // namespace tidelock::mpi::checkpoint

@@ -1,0 +1,203 @@
+#include "mpi/state/offers.hpp"
+
+#include <list>
+#include <set>
+
+#include "base/clock.hpp"
+#include "mpi/collective/collective.hpp"
+#include "mpi/message/progress.hpp"
+#include "mpi/port/account.hpp"
+#include "mpi/state/state_call.hpp"
+
+namespace tidelock::mpi::state {
+namespace {
+
+using checkpoint::CheckpointCall;
+using checkpoint::Name;
+using checkpoint::Outcome;
+using checkpoint::Task;
+
+constexpr Time kMeetEvery = 1s;
+// The first few steps may be quicker than the rest, so the stride grows by no more than this.
+constexpr std::int64_t kMostGrowth = 8;
+constexpr std::size_t kMostNames = 64;  // that a communicator remembers
+
+// The stores finish it by themselves. The rank only gives it up if a member fails.
+class OfferedSave final : message::Task {
+ public:
+  OfferedSave(CommPtr members, const Name& name, std::unique_ptr<CheckpointCall> call)
+      : members_(std::move(members)), name_(name), call_(std::move(call)) {
+    schedule();
+    advance();
+  }
+
+  bool is_under_way() const { return members_ != nullptr; }
+  const Name& name() const { return name_; }
+
+ private:
+  void advance() override {
+    std::optional<Outcome> outcome;
+    std::optional<Error> error;  // the next meeting finds it too
+    attempt(error, [&] { outcome = call_->test(*members_); });
+    if (!outcome && !error) return;
+    unschedule();
+    members_.reset();
+  }
+
+  CommPtr members_;
+  const Name name_;
+  const std::unique_ptr<CheckpointCall> call_;
+};
+
+// The offers of one name.
+struct Series {
+  Name name;
+  std::int64_t stride = 1;  // offers from one meeting to the next
+  std::int64_t left = 1;
+  Time met_at{};
+  Time saved_at{};
+};
+
+// Every member has the same, but for the times.
+struct Offers {
+  std::weak_ptr<Comm> comm;
+  std::uint64_t machines = 0;
+  std::list<Series> series;         // the last to have met is first
+  Time pause{};                     // of the last save
+  std::optional<OfferedSave> save;  // kept until every member has its result
+};
+
+// Never destroyed, because ending a save sends a record.
+auto& by_comm = *new std::map<ContextId, Offers>;
+
+// What one rank brings to a meeting, or all of them.
+struct Vote {
+  Name name;
+  std::int64_t step = 0;
+  Time since_meeting{};
+  Time since_save{};
+  Time interval{};
+  bool unanimous = true;
+  bool is_asked = false;
+  bool is_saving = false;
+};
+
+Vote combine(const Vote& lower, const Vote& higher) {
+  return {
+      lower.name,
+      lower.step,
+      std::max(lower.since_meeting, higher.since_meeting),
+      std::max(lower.since_save, higher.since_save),
+      std::max(lower.interval, higher.interval),
+      lower.unanimous && higher.unanimous && lower.name == higher.name && lower.step == higher.step,
+      lower.is_asked || higher.is_asked,
+      lower.is_saving || higher.is_saving};
+}
+
+Series* find_series(const Comm& comm, const char* name) {
+  const auto offers = by_comm.find(comm.context);
+  if (offers == by_comm.end() || name == nullptr) return nullptr;
+  for (Series& each : offers->second.series) {
+    if (std::strcmp(each.name.bytes.data(), name) == 0) return &each;
+  }
+  return nullptr;
+}
+
+Offers& offers_on(Comm& comm) {
+  std::erase_if(by_comm,
+                [](const auto& each) { return each.second.comm.expired() && !each.second.save; });
+  const auto [place, is_new] = by_comm.try_emplace(comm.context);
+  Offers& offers = place->second;
+  if (!is_new) return offers;
+  offers.comm = comm.weak_from_this();
+  std::set<MachineId> machines;
+  for (int i = 0; i < comm.size(); ++i) machines.insert(port::machine_of(comm.group->job_rank(i)));
+  offers.machines = machines.size();
+  return offers;
+}
+
+Series& bring_to_front(Offers& offers, const Name& name, Time now) {
+  std::list<Series>& all = offers.series;
+  const auto found = std::ranges::find(all, name, &Series::name);
+  if (found != all.end()) {
+    all.splice(all.begin(), all, found);
+  } else {
+    all.push_front({.name = name, .met_at = now - kMeetEvery, .saved_at = now});
+    if (all.size() > kMostNames) all.pop_back();
+  }
+  return all.front();
+}
+
+// Returns false if some machine needs its memory for another group's save.
+bool save_in_turn(Comm& comm, Offers& offers, const wire::CheckpointOffer& offer,
+                  const Vote& vote) {
+  const port::Spending spending(port::Use::kSaving);
+  const Time began = read_clock();
+  CheckpointCall turn(
+      {.call = fresh_contexts(1), .task = Task::kReserve, .window = comm.context, .offer = offer});
+  const bool has_turn = turn.await(nullptr).outcome == Outcome::kDone;
+  if (!collective::allreduce_value(comm, has_turn, std::logical_and())) return false;
+  StateCall save(comm,
+                 {.task = Task::kSave, .step = vote.step, .in_background = 1, .offer = offer});
+  save.run(vote.name.bytes.data());
+  if (!save.call) return true;
+  turn.pass_on();
+  offers.pause = read_clock() - began;
+  offers.save.emplace(share(comm), vote.name, std::move(save.call));
+  return true;
+}
+
+void meet(Comm& comm, const char* name, std::int64_t step) {
+  message::begin_call();
+  const Time now = read_clock();
+  Offers& offers = offers_on(comm);
+  Series& series = bring_to_front(offers, checkpoint::checked_name(name), now);
+  series.left = 1;  // so that an error comes again
+  const wire::CheckpointOffer offer{protected_bytes(), offers.pause.count(), offers.machines};
+  const Time advice(
+      CheckpointCall({.call = fresh_contexts(1), .task = Task::kAdvise, .offer = offer})
+          .await(nullptr)
+          .interval_ns);
+  const bool saves_all = advice == 0s;
+  if (saves_all && offers.save) checkpoint::await_results_of_saves(offers.save->name());
+  const Vote vote = collective::allreduce_value(
+      comm,
+      Vote{series.name, step, now - series.met_at, now - series.saved_at, advice, true, advice < 0s,
+           offers.save && offers.save->is_under_way()},
+      combine);
+  if (!vote.unanimous) throw Error(MPI_ERR_ARG, "the ranks offered different names or steps");
+  if (!vote.is_saving) offers.save.reset();
+
+  const Time period = vote.interval < 0s ? kMeetEvery : std::min(kMeetEvery, vote.interval);
+  const bool is_due = vote.is_asked || vote.since_save + period / 2 >= vote.interval;
+  if (is_due && !vote.is_saving && save_in_turn(comm, offers, offer, vote)) series.saved_at = now;
+  const double growth =
+      std::chrono::duration<double>(period) / std::max<Time>(vote.since_meeting, 1ns);
+  const auto stride = static_cast<double>(series.stride) * std::min<double>(growth, kMostGrowth);
+  series.left = series.stride = std::max<std::int64_t>(static_cast<std::int64_t>(stride), 1);
+  series.met_at = read_clock();
+}
+
+}  // namespace
+
+void offer(Comm& comm, const char* name, std::int64_t step) {
+  if (step < 0) throw Error(MPI_ERR_ARG, "step {} is negative", step);
+  port::note_step(step);
+  Series* series = find_series(comm, name);
+  if (series == nullptr || --series->left == 0) meet(comm, name, step);
+}
+
+void restart_interval(const Comm& comm, std::string_view name) {
+  if (Series* series = find_series(comm, Name::of(name).bytes.data()))
+    series->saved_at = read_clock();
+}
+
+void settle_saves(std::string_view name) { checkpoint::await_results_of_saves(Name::of(name)); }
+
+void abandon_saves(std::string_view name) {
+  for (auto& [context, offers] : by_comm) {
+    if (offers.save && offers.save->name().text() == name) offers.save.reset();
+  }
+}
+
+}  // namespace tidelock::mpi::state

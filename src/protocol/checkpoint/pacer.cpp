@@ -1,0 +1,116 @@
+#include "protocol/checkpoint/pacer.hpp"
+
+#include <cmath>
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Seconds kShortest = 2s;
+constexpr Seconds kLongest = 600s;
+// A job that has lost nothing is taken to have had one loss, this long before it began.
+constexpr Seconds kCalmBefore = 3600s;
+// Losses are counted as if the job were this much older, so that an early one is no storm.
+constexpr Seconds kHeadStart = 60s;
+// The cost of a first save is guessed.
+constexpr Seconds kPerSave = 2ms;
+constexpr double kBytesPerSecond = 500e6;
+
+}  // namespace
+
+void Pacer::count_machines(std::size_t live, std::size_t lost) {
+  const std::lock_guard lock(mutex_);
+  live_ = std::max<std::size_t>(live, 1);
+  lost_ = lost;
+}
+
+// Young's interval, for the losses that strike the rank's own group.
+std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer, Time now) {
+  const std::lock_guard lock(mutex_);
+  Saver& saver = savers_[rank];
+  saver.offers = true;
+  if (saver.is_asked) return std::nullopt;
+  if (fixed_ >= 0s) return fixed_;
+  const Seconds age = now - began_;
+  Seconds between_losses = age + kCalmBefore;
+  if (lost_ > 0) between_losses = (age + kHeadStart) / static_cast<double>(lost_);
+  between_losses *= static_cast<double>(live_) /
+                    static_cast<double>(std::clamp<std::size_t>(offer.machines, 1, live_));
+  const Seconds cost =
+      offer.pause_ns > 0
+          ? Seconds(Time(offer.pause_ns) + saver.last_work)
+          : kPerSave + Seconds(static_cast<double>(std::max<std::int64_t>(offer.bytes, 0)) /
+                               kBytesPerSecond);
+  const Seconds best(std::sqrt(2 * cost.count() * between_losses.count()));
+  return std::chrono::duration_cast<Time>(std::clamp(best, kShortest, kLongest));
+}
+
+// A group never waits for itself. Each save here is taken to bring as much from another machine.
+bool Pacer::reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer) {
+  const std::lock_guard lock(mutex_);
+  Saver& saver = savers_[rank];
+  saver.group = group;
+  saver.reserved =
+      2 * static_cast<std::size_t>(std::clamp<std::int64_t>(offer.bytes, 1, INT64_MAX >> 16));
+  std::size_t all = 0;
+  bool has_rival = false;
+  for (const auto& [its_rank, each] : savers_) {
+    all += each.reserved;
+    has_rival |= each.reserved != 0 && each.group != group;
+  }
+  if (has_rival && !has_room_(all)) saver.reserved = 0;
+  return saver.reserved != 0;
+}
+
+void Pacer::release(Rank rank) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = savers_.find(rank); found != savers_.end()) found->second.reserved = 0;
+}
+
+void Pacer::save_began(Rank rank) {
+  const std::lock_guard lock(mutex_);
+  Saver& saver = savers_[rank];
+  saver.is_answering = saver.is_asked;
+  saver.work = {};
+}
+
+void Pacer::note_work(Rank rank, Time spent) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = savers_.find(rank); found != savers_.end()) found->second.work += spent;
+}
+
+void Pacer::save_ended(Rank rank, bool is_done) {
+  const std::lock_guard lock(mutex_);
+  Saver& saver = savers_[rank];
+  saver.reserved = 0;
+  if (!is_done) return;
+  saver.last_work = saver.work;
+  if (std::exchange(saver.is_answering, false)) saver.is_asked = false;
+}
+
+void Pacer::rank_ended(Rank rank) {
+  const std::lock_guard lock(mutex_);
+  savers_.erase(rank);
+}
+
+bool Pacer::offers(Rank rank) {
+  const std::lock_guard lock(mutex_);
+  const auto found = savers_.find(rank);
+  return found != savers_.end() && found->second.offers;
+}
+
+void Pacer::ask_to_save(Rank rank) {
+  const std::lock_guard lock(mutex_);
+  Saver& saver = savers_[rank];
+  saver.is_asked = true;
+  saver.is_answering = false;
+}
+
+bool Pacer::owes_save(Rank rank) {
+  const std::lock_guard lock(mutex_);
+  const auto found = savers_.find(rank);
+  return found != savers_.end() && found->second.is_asked;
+}
+
+}  // namespace tidelock::protocol::checkpoint

@@ -1,0 +1,91 @@
+// Which offers are saved, and what the others cost.
+#include <algorithm>
+
+#include "state/model.hpp"
+using namespace test;
+
+namespace {
+
+bool at_any_rank(bool holds) {
+  CHECK_MPI(MPI_Allreduce(MPI_IN_PLACE, &holds, 1, MPI_CXX_BOOL, MPI_LOR, MPI_COMM_WORLD));
+  return holds;
+}
+
+}  // namespace
+
+// The arrays change at once after each offer, and the ranks drift apart between meetings.
+CASE(offers_become_whole_saves) {
+  Model model(20'000);
+  MPI_Count last = -1;
+  MPI_Count step = 0;
+  for (int saves = 0; saves < number("saves", 2);) {
+    for (int i = 0; i < 50; ++i) {
+      model.set(++step);
+      CHECK_MPI(MPIX_State_offer(MPI_COMM_WORLD, "run", step));
+    }
+    if (!at_any_rank(saved_step("run") != last)) continue;
+    last = restore("run");
+    model.check(last);
+    ++saves;
+  }
+}
+
+// With --checkpoint-every 0. The test waits for the event, and the ranks make no call meanwhile.
+CASE(an_offered_save_needs_no_further_call) {
+  Model model(500'000);
+  model.set(5);
+  CHECK_MPI(MPIX_State_offer(MPI_COMM_WORLD, "run", 5));
+  model.set(6);
+  while (access(option("cue", "").c_str(), F_OK) != 0) sleep_for(0.01);
+  CHECK_EQ(restore("run"), 5);
+  model.check(5);
+}
+
+CASE(the_last_offer_is_followed_by_the_end) {
+  Model model(500'000);
+  for (int step = 1; step <= 3; ++step) {
+    model.set(step);
+    CHECK_MPI(MPIX_State_offer(MPI_COMM_WORLD, "run", step));
+  }
+}
+
+CASE(a_later_job_goes_on) {
+  Model model(500'000);
+  CHECK_EQ(restore("run"), 3);
+  model.check(3);
+}
+
+CASE(a_later_job_of_another_size_reads_it) {
+  MPI_Count step = 0;
+  CHECK_CLASS(MPIX_State_restore(MPI_COMM_WORLD, "run", &step), MPI_ERR_SIZE);
+  for (int rank = me; rank < number("had", 0); rank += ranks) {
+    std::vector<std::uint64_t> words(500'005 + rank);
+    MPI_Count bytes = std::ssize(words) * 8;
+    CHECK_MPI(MPIX_State_read("run", rank, "field 1", 0, words.data(), &bytes, &step));
+    CHECK(step == 3 && bytes == std::ssize(words) * 8);
+    for (std::size_t i = 0; i < words.size(); ++i) CHECK(words[i] == value_at(rank, 3, 1, i));
+  }
+}
+
+// The median of batches, which a busy host cannot move.
+CASE(most_offers_and_protects_take_under_a_microsecond) {
+  constexpr int kBatch = 1000;
+  Model model(10, 300);
+  std::vector<double> offers;
+  std::vector<double> protects;
+  for (MPI_Count step = 0; offers.size() < 2000;) {
+    const double began = now();
+    for (int i = 0; i < kBatch; ++i) MPIX_State_offer(MPI_COMM_WORLD, "storms/1234", ++step);
+    const double between = now();
+    for (int i = 0; i < kBatch; ++i) MPIX_State_protect("field 77", &step, 1, MPI_COUNT);
+    offers.push_back((between - began) / kBatch);
+    protects.push_back((now() - between) / kBatch);
+  }
+  for (std::vector<double>* times : {&offers, &protects}) {
+    std::ranges::sort(*times);
+    printf("%.0f ns\n", (*times)[times->size() / 2] * 1e9);
+    CHECK((*times)[times->size() / 2] < 1e-6);
+  }
+}
+
+int main(int argc, char** argv) { return run_program(argc, argv); }
