@@ -82,6 +82,14 @@ class Report(NamedTuple):
     ranges: list[Range]
 
 
+class TeamInfo(NamedTuple):
+    """Teams are numbered from 0, and their attempts from 1."""
+
+    team: int
+    teams: int
+    attempt: int
+
+
 def _check(code: int) -> None:
     if code != MPI.SUCCESS:
         raise MPI.Exception(code)
@@ -200,6 +208,13 @@ def get_respawned() -> MPI.Intracomm:
 def evict(comm: MPI.Comm, rank: int) -> None:
     """Has one rank of the communicator killed, and returns at once."""
     _call("evict", comm, rank)
+
+
+def team_info() -> TeamInfo:
+    """This rank's team, how many there are, and its attempt. Without teams, (0, 1, 1)."""
+    values = ctypes.c_int(), ctypes.c_int(), ctypes.c_int()
+    _check(_library.MPIX_Team_info(*map(ctypes.byref, values)))
+    return TeamInfo(*(each.value for each in values))
 
 
 def _name(name: str) -> bytes:

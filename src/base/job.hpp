@@ -26,6 +26,14 @@ struct MachineEntry {
   std::uint32_t planned_slots() const { return slots - extra_slots; }
 };
 
+// A job with teams has an empty first world. Each attempt of a team is a later one.
+struct Teams {
+  std::uint32_t count = 0;
+  Rank size = 0;
+  std::uint32_t max_restarts = 0;
+  std::vector<MachineId> machine_of;  // by rank of the first attempts, team after team
+};
+
 struct Job {
   std::vector<MachineEntry> machines;
   std::vector<MachineId> machine_of;  // by rank of the first world
@@ -35,6 +43,9 @@ struct Job {
   // Only for a machine that joins the running job: those that were added to `machines`, up to
   // itself.
   std::vector<MachineEntry> added;
+  Teams teams;
+
+  bool has_teams() const { return teams.count > 0; }
 };
 
 }  // namespace tidelock

@@ -34,7 +34,8 @@ using protocol::Verdict;
 std::size_t expected_ranks(const Directory& directory) {
   std::size_t slots = 0;
   for (MachineId id = 0; id < directory.machines(); ++id) slots += directory.machine(id).slots;
-  return directory.ranks() > 0 ? directory.ranks() : slots;
+  const std::size_t first = std::max(directory.ranks(), directory.start().teams.machine_of.size());
+  return first > 0 ? first : slots;
 }
 
 wire::Pacing pacing_for(const Directory& directory, std::size_t host_processes) {
@@ -99,7 +100,10 @@ class Loop final : public Engine, Machine::Host {
   void stop_attempt(WorldId id, protocol::AttemptCause cause, const std::string& why) override {
     machine_.stop_attempt(id, cause, why);
   }
-  void doom_attempt(WorldId id) override { machine_.doom_attempt(id); }
+  void doom_attempt(WorldId id, const protocol::AttemptResult& why) override {
+    machine_.doom_attempt(id, why);
+  }
+  void stop_teams() override { machine_.stop_teams(); }
   void doubt_attempt(WorldId id, const std::string& why) override {
     machine_.doubt_attempt(id, why);
   }
@@ -148,6 +152,12 @@ class Loop final : public Engine, Machine::Host {
 
   void write_fate(Rank rank, wire::Fate fate, std::uint32_t number) override {
     arena_.write_fate(rank, fate, number);
+  }
+  void write_world_fate(WorldId world, wire::WorldFate fate) override {
+    arena_.write_world_fate(directory_.world(world), fate);
+  }
+  void write_team(std::uint32_t team, wire::TeamState state) override {
+    arena_.write_team(team, state);
   }
   void machine_changed(MachineId machine, MachineState state) override;
   void health_changed(MachineId machine, const protocol::MachineHealth& health) override;

@@ -31,7 +31,7 @@ struct Setup {
   std::vector<std::vector<int>> rank_processors;
   protocol::checkpoint::Disk* disk = nullptr;  // if the job has a checkpoint folder
   std::optional<protocol::Welcome> welcome;    // if this machine joins the running job
-  protocol::AttemptHost* attempts = nullptr;   // if the job is an ensemble
+  protocol::AttemptHost* attempts = nullptr;   // if the job is an ensemble, or has teams
 };
 
 // The running engine, as its supervisor sees it.
@@ -62,10 +62,11 @@ class Engine {
   virtual void close_slots() = 0;
   virtual void abort_job(const protocol::Verdict& verdict) = 0;
   virtual void abort_world(WorldId world, const protocol::Verdict& verdict) = 0;
-  // See protocol::Machine for these three.
+  // See protocol::Machine for these five.
+  virtual void stop_teams() = 0;
   virtual void stop_attempt(WorldId world, protocol::AttemptCause cause,
                             const std::string& why) = 0;
-  virtual void doom_attempt(WorldId world) = 0;
+  virtual void doom_attempt(WorldId world, const protocol::AttemptResult& why) = 0;
   virtual void doubt_attempt(WorldId world, const std::string& why) = 0;
   virtual void step_ended(WorldId world, const protocol::Verdict& verdict) = 0;
   // For a host that wants to join: see protocol::Membership::admit(). Once it has been added, one

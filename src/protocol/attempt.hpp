@@ -1,6 +1,6 @@
-// An attempt at a member of an ensemble is a world that begins a family of its own. This is what
-// the machines agree on about it, and what they ask of the ensemble's scheduling. See
-// docs/worlds.md.
+// An attempt of a team, or at a member of an ensemble, is a world that begins a family of its own.
+// This is what the machines agree on about it, and what they ask of the scheduling. See
+// docs/ensemble-design.md.
 #pragma once
 
 #include <algorithm>
@@ -8,22 +8,12 @@
 #include <string>
 #include <vector>
 
+#include "base/attempt_id.hpp"
 #include "base/directory.hpp"
 
 namespace tidelock::protocol {
 
-struct AttemptId {
-  std::uint32_t member = 0;  // its place in the list
-  std::uint32_t number = 0;  // from 1
-
-  // A token gets at most one world, so no attempt starts twice, whoever asks for it.
-  std::uint64_t token() const { return std::uint64_t{member} << 32 | number; }
-  static AttemptId of(const WorldEntry& world) {
-    return {static_cast<std::uint32_t>(world.token >> 32), static_cast<std::uint32_t>(world.token)};
-  }
-
-  friend auto operator<=>(const AttemptId&, const AttemptId&) = default;
-};
+using tidelock::AttemptId;
 
 // Why an attempt did not finish its member. Of several, the last in this list counts.
 enum class AttemptCause : std::uint8_t {
@@ -53,6 +43,7 @@ struct AttemptResult {
   // Where it failed. The agreed result has this only if that may be why, and the other machines
   // have room for it.
   std::optional<MachineId> suspect;
+  bool progressed = false;  // it has finished a task, or saved at a higher step
 
   friend auto operator<=>(const AttemptResult&, const AttemptResult&) = default;
 };
@@ -82,6 +73,7 @@ struct AttemptProgress {
     AttemptResult its = other.result;
     its.reason = its.reason.substr(0, kLongestReason);
     its.prepared = result.prepared = its.prepared || result.prepared;
+    its.progressed = result.progressed = its.progressed || result.progressed;
     result = std::max(result, its);
     flags |= other.flags;
   }
@@ -118,11 +110,14 @@ class AttemptScheduler {
   // results. Its predecessor may have left any of them unrecorded. Two may lead for a moment.
   virtual void set_leading(bool leading) = 0;
   // `offers` is by machine. An attempt that is not granted is simply never `started`. This is not
-  // asked again until that is settled for each, so it need not remember its answer.
+  // asked again until that is settled for each, so it need not remember its answer. With
+  // teams, machines that do not lead ask too, to see which must wait.
   virtual std::vector<AttemptStart> next(const std::vector<MachineOffer>& offers) = 0;
   // Asked each tick while no attempt runs and next() gives none. An answer ends the job, so it must
   // wait until every result is recorded.
   virtual std::optional<Ending> ending(const std::vector<MachineOffer>& offers) = 0;
+  // Asked of every machine after each end. An answer aborts the job.
+  virtual std::optional<Ending> failure() const { return std::nullopt; }
 
  protected:
   ~AttemptScheduler() = default;

@@ -1,4 +1,4 @@
-// What a machine has its host do for the attempts of an ensemble that have ranks there.
+// What a machine has its host do for the attempts that have ranks there.
 #pragma once
 
 #include "protocol/attempt.hpp"
@@ -9,6 +9,7 @@ namespace tidelock::protocol {
 inline constexpr int kUnfinishedStatus = 75;
 inline constexpr int kUnrunnableStatus = 126;
 
+// A team has only the second.
 enum class AttemptStep : std::uint8_t {
   kPrepare,  // on its first machine: make its folder, and run the prepare command
   kCollect,  // once its ranks here have ended: write their output, and end what they left running
@@ -29,7 +30,12 @@ class AttemptHost {
   // Its ranks are to get SIGTERM, and time to save. This and the next come at most once.
   virtual void warn_attempt(WorldId world, AttemptCause cause) = 0;
   // Ends whatever of it runs now.
-  virtual void kill_attempt(WorldId world) = 0;
+  virtual void kill_attempt(WorldId world, AttemptCause cause) = 0;
+
+  // Every machine is told of these for every team, right after its scheduler.
+  virtual void team_started(WorldId /*world*/) {}
+  virtual void team_ended(WorldId /*world*/, const AttemptResult& /*result*/) {}
+  virtual void team_waits(std::uint32_t /*team*/) {}  // for slots
 
  protected:
   ~AttemptHost() = default;

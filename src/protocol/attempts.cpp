@@ -1,4 +1,4 @@
-// How a machine takes an ensemble's attempts through their steps, and how it leads the ensemble.
+// How a machine takes attempts through their steps, and how it leads their scheduling.
 #include <csignal>
 #include <cstring>
 
@@ -23,20 +23,26 @@ void Machine::attempt_added(WorldId id) {
   for (Rank rank = entry.first; rank < entry.end; ++rank)
     add_place(start.slots, directory_.place_of(rank));
   attempts_->scheduler().started(start);
+  if (has_teams()) team_started(id);
   lead_.asked.erase(entry.token);
   ++lead_.running;
   lead_.is_due = true;
   if (!worlds_.contains(id)) return host_.world_started(id);
   worlds_.at(id).attempt.stage = LocalAttempt::Stage::kBeforeRanks;
   attempts_->begin_attempt(id);
-  if (is_first_machine_of(id)) run_step(worlds_.at(id), AttemptStep::kPrepare);
+  if (is_first_machine_of(id) && !has_teams()) run_step(worlds_.at(id), AttemptStep::kPrepare);
 }
 
 void Machine::attempt_ended(WorldId world, const AttemptResult& result) {
   post([=, this] {
     attempts_->scheduler().ended(AttemptId::of(directory_.world(world)), result);
+    if (has_teams()) team_ended(world, result);
+    using enum wire::WorldFate;
+    host_.write_world_fate(world, result.cause == AttemptCause::kNone ? kSucceeded : kFailed);
     --lead_.running;
     lead_.is_due = true;
+    if (const auto failure = attempts_->scheduler().failure())
+      abort_job({failure->status, failure->reason});
   });
 }
 
@@ -53,8 +59,10 @@ void Machine::note_in_attempt(LocalWorld& world, const AttemptProgress& more) {
   announce_progress(world);
 }
 
-// No error handler excuses this, and neither does MPI_Finalize.
+// No error handler excuses this, and neither does MPI_Finalize. A team may survive other signals
+// than SIGKILL, as any job may.
 void Machine::note_killed_rank(LocalWorld& world, Rank rank, int signal) {
+  if (has_teams() && signal != SIGKILL) return;
   const std::optional<AttemptState> state = state_of_attempt(world);
   if (!state || state->is_aborted) return;
   const std::string why = formatted("rank {} on {} was killed by signal {} ({})",
@@ -121,8 +129,7 @@ std::optional<AttemptState> Machine::state_of_attempt(const LocalWorld& world) {
 }
 
 void Machine::follow_attempts() {
-  if (lead_.has_left) return;
-  if (ask_membership(std::mem_fn(&Membership::is_out))) return leave_ensemble();
+  if (!lead_.has_left && ask_membership(std::mem_fn(&Membership::is_out))) leave_ensemble();
   if (!ask_membership(std::mem_fn(&Membership::is_running))) return;
   for (auto& [id, world] : worlds_) {
     for (bool moves = true; moves && world.attempt.stage != LocalAttempt::Stage::kOver;) {
@@ -131,7 +138,7 @@ void Machine::follow_attempts() {
       moves = state && !world.attempt.step && advance_attempt(world, *state);
     }
   }
-  if (lead_.is_due) lead();
+  if (lead_.is_due && !lead_.has_left) lead();
 }
 
 // Ranks often print why they abort, so one that is a little behind gets a moment.
@@ -142,17 +149,20 @@ void Machine::interrupt_attempt(LocalWorld& world, const AttemptState& state) {
     for (LocalRank& rank : world.ranks) rank.dismissed |= !rank.ended;
     attempts_->warn_attempt(world.progress.world, state.progress.result.cause);
   }
-  const bool may_fail_calls = std::ranges::any_of(world.ranks, &LocalRank::paused);
+  const bool may_fail_calls = std::ranges::any_of(world.ranks, [&](const LocalRank& rank) {
+    return rank.paused || (has_teams() && rank.pauses > 0 && !state.is_aborted);
+  });
   if (may_fail_calls && state.progress.result.cause < AttemptCause::kStalled)
     note_in_attempt(world, {{.cause = AttemptCause::kStalled, .reason = "a rank was paused"}});
   if (!state.is_aborted) return;
   if (!attempt.aborted_at) attempt.aborted_at = running();
   const bool is_due = running() - *attempt.aborted_at >= 2 * timing::kVerdictSpread;
-  if (is_due || state.progress.has(AttemptProgress::kDoomed)) kill_attempt(world);
+  if (is_due || state.progress.has(AttemptProgress::kDoomed))
+    kill_attempt(world, state.progress.result.cause);
 }
 
-void Machine::doom_attempt(WorldId id) {
-  note_in_attempt(worlds_.at(id), {.flags = AttemptProgress::kDoomed});
+void Machine::doom_attempt(WorldId id, const AttemptResult& why) {
+  note_in_attempt(worlds_.at(id), {why, AttemptProgress::kDoomed});
 }
 
 void Machine::doubt_attempt(WorldId id, const std::string& why) {
@@ -163,11 +173,11 @@ void Machine::doubt_attempt(WorldId id, const std::string& why) {
                   {{.cause = AttemptCause::kCheck, .reason = why}, AttemptProgress::kInDoubt});
 }
 
-void Machine::kill_attempt(LocalWorld& world) {
+void Machine::kill_attempt(LocalWorld& world, AttemptCause cause) {
   if (std::exchange(world.attempt.is_killed, true)) return;
   for (LocalRank& rank : world.ranks) rank.dismissed |= !rank.ended;
   host_.dismiss_world(world.progress.world);
-  attempts_->kill_attempt(world.progress.world);
+  attempts_->kill_attempt(world.progress.world, cause);
 }
 
 bool Machine::advance_attempt(LocalWorld& world, const AttemptState& state) {
@@ -179,7 +189,7 @@ bool Machine::advance_attempt(LocalWorld& world, const AttemptState& state) {
       doom_attempt(id);
       return true;
     }
-    if (!state.progress.result.prepared && !state.is_aborted) return false;
+    if (!state.progress.result.prepared && !state.is_aborted && !has_teams()) return false;
     attempt.stage = kWithRanks;
     host_.world_started(id);
     if (state.is_aborted) host_.dismiss_world(id);
@@ -188,7 +198,7 @@ bool Machine::advance_attempt(LocalWorld& world, const AttemptState& state) {
       return false;
     attempt.stage = kAfterRanks;
     run_step(world, AttemptStep::kCollect);
-  } else if (attempt.stage == kAfterRanks && is_first_machine_of(id)) {
+  } else if (attempt.stage == kAfterRanks && is_first_machine_of(id) && !has_teams()) {
     if (!state.verdict) return false;
     attempt.stage = kJudged;
     judge_attempt(world, state);
@@ -222,26 +232,42 @@ void Machine::leave_ensemble() {
   lead_.has_left = true;
   if (std::exchange(lead_.is_leading, false)) attempts_->scheduler().set_leading(false);
   for (auto& [id, world] : worlds_) {
-    if (id != kFirstWorld && world.attempt.stage != LocalAttempt::Stage::kOver) kill_attempt(world);
+    if (id != kFirstWorld && world.attempt.stage != LocalAttempt::Stage::kOver)
+      kill_attempt(world, AttemptCause::kMachine);
   }
+  // It leaves as from any job. An abort would count as a failure of the whole.
+  if (has_teams() && (ask_membership(std::mem_fn(&Membership::is_expelled)) ||
+                      !ask_membership(std::mem_fn(&Membership::has_later_work))))
+    return;
   const char* why = is_final(state(self_)) ? "was expelled from the run, which could not reach it"
                                            : "lost contact with a majority of the run's machines";
   abort_job({kUnfinishedStatus, formatted("{} {}", directory_.machine(self_).name, why)});
 }
 
+bool Machine::has_errands() {
+  const std::lock_guard lock(errands_mutex_);
+  return !errands_.empty();
+}
+
 void Machine::lead() {
+  if (has_teams() && lead_.unstarted.empty()) return;
   const auto offers = ask_membership(std::mem_fn(&Membership::offers_if_leading));
   // They may show starts and ends of which the scheduler has yet to be told.
-  if (const std::lock_guard lock(errands_mutex_); !errands_.empty()) return;
+  if (has_errands()) return;
   lead_.is_due = false;
   AttemptScheduler& scheduler = attempts_->scheduler();
   if (std::exchange(lead_.is_leading, offers.has_value()) != offers.has_value())
     scheduler.set_leading(lead_.is_leading);
-  if (!offers || !lead_.asked.empty()) return;
-  for (const AttemptStart& start : scheduler.next(*offers)) {
+  if (!offers) return foresee_waits();
+  if (!lead_.asked.empty()) return;
+  const std::vector<AttemptStart> starts = scheduler.next(*offers);
+  note_waiting_teams(starts);
+  std::vector<WorldStart> worlds;
+  for (const AttemptStart& start : starts) {
     lead_.asked.insert(start.id.token());
-    start_world({.token = start.id.token(), .slots = start.slots});
+    worlds.push_back({.token = start.id.token(), .slots = start.slots});
   }
+  if (!worlds.empty()) tell_membership(&Membership::start_worlds, worlds);
   if (!lead_.asked.empty() || lead_.running > 0) return;
   if (const auto ending = scheduler.ending(*offers))
     tell_membership(&Membership::conclude, Verdict{ending->status, ending->reason});

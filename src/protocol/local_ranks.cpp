@@ -99,7 +99,8 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
             .follows_death = abort.follows_death != 0};
         post([=, this] {
           host_.rank_aborted(rank, verdict);
-          abort_world(directory_.world_of(rank), verdict);
+          abort_world(abort.is_of_whole_job != 0 ? kFirstWorld : directory_.world_of(rank),
+                      verdict);
         });
       });
     default:
@@ -127,6 +128,7 @@ void Machine::each_local(const std::function<void(LocalRank&)>& action) {
 }
 
 void Machine::note(LocalRank& rank, wire::Milestone milestone) {
+  if (milestone == wire::Milestone::kProgressed) return note_progress(rank.rank);
   LocalWorld& world = world_of(rank.rank);
   LocalProgress& progress = world.progress;
   bool& flag = milestone == wire::Milestone::kTolerant        ? progress.tolerant

@@ -19,6 +19,7 @@ Machine::Machine(Directory& directory, MachineId self, std::size_t links_per_pee
   LocalWorld& first = worlds_.at(kFirstWorld);
   first.awaits_writes = host.disk() != nullptr;
   if (first.ranks.empty()) errands_.emplace_back([this, &first] { announce_progress(first); });
+  if (has_teams()) tell_membership(&Membership::start_teams);
 }
 
 Machine::~Machine() = default;

@@ -5,7 +5,8 @@
 // never waits, so that another thread can keep the heartbeats going. What other threads have for
 // the control plane, they post. machine.cpp joins the parts, local_ranks.cpp follows this machine's
 // ranks, peers.cpp the other machines, new_machines.cpp those that join, worlds.cpp the worlds,
-// attempts.cpp those of an ensemble, and failures.cpp tells of the failures of single ranks.
+// attempts.cpp those of an ensemble or of teams, teams.cpp what only the latter have, and
+// failures.cpp tells of the failures of single ranks.
 #pragma once
 
 #include "base/id_set.hpp"
@@ -20,6 +21,7 @@
 #include "protocol/revocations.hpp"
 #include "protocol/standing.hpp"
 #include "protocol/timing.hpp"
+#include "wire/teams.hpp"
 
 namespace tidelock::protocol {
 
@@ -40,6 +42,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
 
     // Into the table that the ranks here share: see wire::Fates.
     virtual void write_fate(Rank /*rank*/, wire::Fate /*fate*/, std::uint32_t /*number*/) {}
+    virtual void write_world_fate(WorldId /*world*/, wire::WorldFate /*fate*/) {}
+    virtual void write_team(std::uint32_t /*team*/, wire::TeamState /*state*/) {}
     // In a final state, the peer's links are closed. If the machine is this one, every link is.
     virtual void machine_changed(MachineId machine, MachineState state) = 0;
     virtual void health_changed(MachineId /*machine*/, const MachineHealth& /*health*/) {}
@@ -122,9 +126,13 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   // For an attempt that has begun here and not ended: see AttemptHost. The first of these has its
   // ranks warned on all its machines, and the second has it killed there.
   void stop_attempt(WorldId id, AttemptCause cause, const std::string& why);
-  void doom_attempt(WorldId id);
+  void doom_attempt(WorldId id, const AttemptResult& why = {});
   void doubt_attempt(WorldId id, const std::string& why);
   void step_ended(WorldId id, const Verdict& verdict);
+  // The job is being stopped, so it ends with the attempts that run.
+  void stop_teams();
+  // The team of this local rank has finished a task, or saved at a higher step.
+  void note_progress(Rank rank);
   // See Membership for these five.
   void admit(std::uint64_t token, const MachineEntry& entry);
   Welcome welcome(MachineId machine);
@@ -195,6 +203,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
     bool is_due = false;
     bool is_leading = false;
     bool has_left = false;
+    std::set<std::uint32_t> unstarted;  // teams that are between two attempts
+    Time foresee_at{};                  // whether they must wait, while another machine leads
   };
 
   struct LocalWorld {
@@ -259,11 +269,19 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void run_step(LocalWorld& world, AttemptStep step);
   void follow_attempts();
   void interrupt_attempt(LocalWorld& world, const AttemptState& state);
-  void kill_attempt(LocalWorld& world);
+  void kill_attempt(LocalWorld& world, AttemptCause cause);
   bool advance_attempt(LocalWorld& world, const AttemptState& state);
   void judge_attempt(LocalWorld& world, const AttemptState& state);
   void leave_ensemble();
+  bool has_errands();
   void lead();
+
+  // teams.cpp
+  bool has_teams() const { return directory_.start().has_teams(); }
+  void team_started(WorldId world);
+  void team_ended(WorldId world, const AttemptResult& result);
+  void note_waiting_teams(const std::vector<AttemptStart>& starts);
+  void foresee_waits();
 
   // new_machines.cpp
   void follow_drain();
@@ -375,6 +393,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   Host& host_;
   AttemptHost* const attempts_ = host_.attempts();
   Lead lead_;
+  std::vector<wire::TeamState> teams_{directory_.start().teams.count};
   EngineClock clock_;
   LeaseClock lease_clock_;
   PathLoad path_load_;

@@ -170,6 +170,7 @@ static_assert(kPendingFailureLimit > kHarmless &&
 // New ranks.
 inline constexpr Time kSlotWait = 5s;          // for processes that are ending
 inline constexpr Time kTellLeftAfter = 300ms;  // by when the end of its world has freed most slots
+inline constexpr Time kTeamWait = 10min;       // for slots, while no team runs
 
 // The end of the job.
 inline constexpr Time kHandlerGrace = 1s;  // for programs that are just setting their error handler

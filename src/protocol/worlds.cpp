@@ -86,6 +86,10 @@ void Machine::world_ended(WorldId world, const Verdict& verdict) {
     worlds_.erase(world);
     data_.ranks().world_ended();
     if (directory_.is_forgotten(world)) forget_ranks();
+    if (!is_ensemble()) {
+      using enum wire::WorldFate;
+      host_.write_world_fate(world, verdict.status == 0 ? kSucceeded : kFailed);
+    }
     host_.world_ended(world, verdict);
   });
 }

@@ -17,6 +17,7 @@
 #include "wire/left_room.hpp"
 #include "wire/life_sign.hpp"
 #include "wire/local_ring.hpp"
+#include "wire/teams.hpp"
 #include "wire/time_account.hpp"
 #include "wire/traffic.hpp"
 #include "wire/wait_notice.hpp"
@@ -50,8 +51,10 @@ struct RankEntry {
   WorldId world;
   WorldId family;
   std::array<std::uint32_t, kKindsOfFate> fate_numbers;  // zero until it has met that fate
-  Rank next_failed;       // entry n names the rank whose failure has the number n + 1
+  Rank next_failed;  // entry n names the rank whose failure has the number n + 1
+  WorldFate world_fate;
   std::uint64_t mailbox;  // its offset, or 0 if it has none on this machine
+  std::uint64_t token;    // of its world
 };
 
 struct MachinePage {
@@ -61,6 +64,9 @@ struct MachinePage {
   std::atomic<Rank> ranks;
   std::atomic<std::uint64_t> rank_table;  // its offset
   std::atomic<std::uint32_t> slots;       // of all the machines that have not been lost
+  std::uint32_t teams;
+  std::atomic<std::uint64_t> team_changes;  // counts the writes to the next
+  std::uint64_t team_table;                 // the offset of an atomic TeamState for each
   std::int32_t engine_pid;
   std::uint64_t pid_namespace;  // the engine's
   Pacing pacing;

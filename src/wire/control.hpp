@@ -67,7 +67,8 @@ enum class Milestone : std::uint64_t {
   kFinalized,
   kWindowHandler,
   kCommunicates,
-  kLeft  // MPI_Finalize is about to return
+  kLeft,        // MPI_Finalize is about to return
+  kProgressed,  // its team has finished a task, or saved at a higher step
 };
 
 struct Note {
@@ -112,7 +113,8 @@ struct Follow {
 struct Abort {
   static constexpr Kind kKind = Kind::kAbort;
   std::int32_t status = 0;
-  std::int32_t follows_death = 0;  // a fatal error that only tells of another rank's death
+  std::uint16_t follows_death = 0;    // a fatal error that only tells of another rank's death
+  std::uint16_t is_of_whole_job = 0;  // and not only of an attempt
 };
 
 // What can become of a rank for good. Only a job with spares hears of the second.

@@ -142,8 +142,7 @@ void LaterRank::send_messages() {
 void LaterRank::abort(bool follows_death) {
   aborting_ = true;
   const std::string reason = fmt::format("rank {} aborts its world", rank);
-  post(wire::Abort{WorldScript::kAbortStatus, follows_death ? 1 : 0},
-       std::as_bytes(std::span(reason)));
+  post(wire::Abort{WorldScript::kAbortStatus, follows_death}, std::as_bytes(std::span(reason)));
 }
 
 }  // namespace tidelock::simulator

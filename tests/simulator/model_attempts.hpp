@@ -26,7 +26,9 @@ class ModelAttempts final : public protocol::AttemptHost, protocol::AttemptSched
   void end_attempt(WorldId world) override { running_.erase(world); }
   void run_step(WorldId world, protocol::AttemptStep step) override;
   void warn_attempt(WorldId world, protocol::AttemptCause cause) override;
-  void kill_attempt(WorldId world) override { running_.at(world).is_killed = true; }
+  void kill_attempt(WorldId world, protocol::AttemptCause /*cause*/) override {
+    running_.at(world).is_killed = true;
+  }
 
   void started(const protocol::AttemptStart& start) override;
   void ended(protocol::AttemptId id, const protocol::AttemptResult& result) override;

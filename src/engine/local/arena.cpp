@@ -58,6 +58,18 @@ Arena::Arena(const Directory& directory, MachineId self, wire::Pacing pacing)
       (kFirstMailbox - sizeof(wire::MachinePage)) / sizeof(wire::RankEntry);
   place_rank_table(sizeof(wire::MachinePage), std::min(directory.ranks(), kRoom));
   add_ranks(directory);
+  page().teams = directory.start().teams.count;
+  if (page().teams == 0) return;
+  const std::uint64_t bytes = whole_pages(page().teams * sizeof(wire::TeamState));
+  page().team_table = take_table(bytes);
+  team_table_ = map_fixture(page().team_table, bytes);
+}
+
+std::uint64_t Arena::take_table(std::uint64_t bytes) const {
+  const std::optional<std::uint64_t> offset = page().take_shared(bytes);
+  if (!offset) throw std::runtime_error("ulimit -f leaves no room to list the job's new ranks");
+  check_in_heaps(*offset, bytes);
+  return *offset;
 }
 
 void Arena::place_rank_table(std::uint64_t offset, std::size_t room) {
@@ -73,15 +85,14 @@ void Arena::add_ranks(const Directory& directory) {
   const auto total = static_cast<Rank>(directory.ranks_to_come());
   if (total * sizeof(wire::RankEntry) > rank_table_.size()) {
     const std::uint64_t bytes = whole_pages(2 * sizeof(wire::RankEntry) * total);
-    const std::optional<std::uint64_t> offset = page().take_shared(bytes);
-    if (!offset) throw std::runtime_error("ulimit -f leaves no room to list the job's new ranks");
-    check_in_heaps(*offset, bytes);
-    place_rank_table(*offset, bytes / sizeof(wire::RankEntry));
+    place_rank_table(take_table(bytes), bytes / sizeof(wire::RankEntry));
   }
   for (; ranks_ < total; ++ranks_) {
     const WorldId world = directory.world_of(ranks_);
-    rank_table_.as<wire::RankEntry>()[ranks_] = {directory.place_of(ranks_), world,
-                                                 directory.world(world).family};
+    rank_table_.as<wire::RankEntry>()[ranks_] = {.place = directory.place_of(ranks_),
+                                                 .world = world,
+                                                 .family = directory.world(world).family,
+                                                 .token = directory.world(world).token};
     if (directory.machine_of(ranks_) != self_) continue;
     rank_table_.as<wire::RankEntry>()[ranks_].mailbox =
         world == kFirstWorld ? kFirstMailbox + number_of(directory.slot_of(ranks_)) * kMailboxBytes
@@ -108,6 +119,12 @@ void Arena::write_fate(Rank rank, wire::Fate fate, std::uint32_t number) {
   auto* table = rank_table_.as<wire::RankEntry>();
   std::atomic_ref(table[rank].fate_numbers[number_of(fate)]) = number;
   if (fate == wire::Fate::kFailed) table[number - 1].next_failed = rank;
+}
+
+void Arena::write_world_fate(const WorldEntry& world, wire::WorldFate fate) {
+  const std::lock_guard lock(rank_table_mutex_);
+  for (Rank rank = world.first; rank < world.end; ++rank)
+    std::atomic_ref(rank_table_.as<wire::RankEntry>()[rank].world_fate) = fate;
 }
 
 Mapping Arena::map_fixture(std::uint64_t offset, std::uint64_t bytes) const {

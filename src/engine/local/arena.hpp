@@ -18,6 +18,11 @@ class Arena {
   int fd() const { return file_.get(); }
   wire::MachinePage& page() const { return *page_.as<wire::MachinePage>(); }
   void write_fate(Rank rank, wire::Fate fate, std::uint32_t number);
+  void write_world_fate(const WorldEntry& world, wire::WorldFate fate);
+  void write_team(std::uint32_t team, wire::TeamState state) {
+    team_table_.as<std::atomic<wire::TeamState>>()[team] = state;
+    ++page().team_changes;
+  }
   // These three are for one thread at a time, and throw as the constructor does. The first shows
   // the ranks here all that the directory has.
   void add_ranks(const Directory& directory);
@@ -57,6 +62,7 @@ class Arena {
 
   std::uint64_t find_mailbox(const Directory& directory);
   Mapping map_fixture(std::uint64_t offset, std::uint64_t bytes) const;
+  std::uint64_t take_table(std::uint64_t bytes) const;
   void place_rank_table(std::uint64_t offset, std::size_t room);
 
   const MachineId self_;
@@ -64,6 +70,7 @@ class Arena {
   wire::Heaps heaps_;
   Fd file_;
   Mapping page_;
+  Mapping team_table_;
   std::mutex rank_table_mutex_;
   Mapping rank_table_;
   Rank ranks_ = 0;  // in it

@@ -32,7 +32,7 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
       is_share_(plan.self.has_value()),
       has_folder_(!plan.checkpoint_dir.empty()),
       is_ensemble_(plan.is_ensemble()),
-      ranks_left_(std::ssize(parts.ranks)) {
+      ranks_left_(plan.has_teams() ? 0 : std::ssize(parts.ranks)) {
   command_ = parts.ranks.empty() ? plan.programs[0].command : parts.ranks[0].executable->arguments;
   Pipe lifeline = make_pipe();
   parts.lifeline = std::move(lifeline.read);

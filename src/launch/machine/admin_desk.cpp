@@ -163,23 +163,25 @@ Json AdminDesk::describe_job() const {
     for (Rank rank = first; rank < end; ++rank) all.push_back(directory.machine_of(rank));
     return all;
   };
-  // Of an ensemble, only the attempts that run are listed.
+  // Of an ensemble or teams, only the attempts that run are listed.
   Json attempts = Json::array();
-  for (std::uint32_t id = 1; plan_.is_ensemble() && id < directory.worlds(); ++id) {
+  for (std::uint32_t id = 1; plan_.has_attempts() && id < directory.worlds(); ++id) {
     const WorldEntry& world = directory.world(WorldId{id});
     if (world.has_ended || world.end > directory.ranks()) continue;
     const auto [member, number] = protocol::AttemptId::of(world);
-    attempts.push_back({{"member", ensemble_->member_name(member)},
-                        {"attempt", number},
-                        {"first_rank", world.first},
-                        {"machine_of", machines_of(world.first, world.end)}});
+    attempts.push_back(
+        {{"member", plan_.has_teams() ? std::to_string(member) : ensemble_->member_name(member)},
+         {"attempt", number},
+         {"first_rank", world.first},
+         {"machine_of", machines_of(world.first, world.end)}});
   }
   return {{"job", job_id_},
           {"program", plan_.programs[0].command[0]},
           {"seconds", to_seconds(read_clock() - started_)},
           {"self", self_},
           {"machines", machines},
-          {"machine_of", machines_of(0, plan_.is_ensemble() ? 0 : directory.ranks())},
+          {"machine_of", machines_of(0, plan_.has_attempts() ? 0 : directory.ranks())},
+          {"teams", directory.start().teams.count},
           {"attempts", attempts},
           {"failed_ranks", snapshot.failed_ranks}};
 }

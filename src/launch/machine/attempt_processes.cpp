@@ -37,6 +37,9 @@ ProcessMark mark_for(WorldId world, std::uint64_t place, std::uint64_t places) {
 
 // A leader could not call setsid(), so a short-lived child founds the group.
 bool set_apart(ProcessMark mark, const Lifelines& lifelines) {
+  const rlimit limit{mark, mark};
+  if (setrlimit(kMarkedLimit, &limit) != 0) return false;
+  if (!lifelines[0]) return true;
   // The caller is a child of vfork, which cannot be nested.
   alignas(16) std::array<char, 64 * 1024> stack;
   const pid_t founder = clone(found_group, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr);
@@ -49,8 +52,7 @@ bool set_apart(ProcessMark mark, const Lifelines& lifelines) {
         fcntl(lifeline.get(), F_SETFD, 0) != 0)
       return false;
   }
-  const rlimit limit{mark, mark};
-  return setrlimit(kMarkedLimit, &limit) == 0;
+  return true;
 }
 
 std::optional<ProcessMark> mark_of(pid_t pid) { return hard_limit_of(pid, kMarkedLimit); }

@@ -33,8 +33,8 @@ struct MarkedSight {
 
 // For one of a machine's `places`, of which no two attempts hold the same at once.
 ProcessMark mark_for(WorldId world, std::uint64_t place, std::uint64_t places);
-// For a child before its exec. It also gets a process group, since a script may signal its own.
-// That group dies with the lifelines' writer.
+// For a child before its exec. With lifelines it also gets a process group, since a script may
+// signal its own. That group dies with their writer.
 bool set_apart(ProcessMark mark, const Lifelines& lifelines);
 std::optional<ProcessMark> mark_of(pid_t pid);
 

@@ -376,7 +376,7 @@ void Attempts::warn_attempt(WorldId world, AttemptCause cause) {
     attempt.doom_at = clock_.running();
 }
 
-void Attempts::kill_attempt(WorldId world) {
+void Attempts::kill_attempt(WorldId world, AttemptCause /*cause*/) {
   Attempt& attempt = attempts_.at(world);
   *attempt.is_killed = true;
   attempt.give_up_step_at = clock_.running() + kStepAfterKill;
@@ -423,7 +423,7 @@ void Attempts::tick() {
     const WorldEntry& entry = engine_->directory().world(world);
     if (!attempt.dismiss_at) watch(world, attempt);
     if (is_due(attempt.dismiss_at) && !is_closed_) ranks_.dismiss(entry.first, entry.end);
-    if (is_due(attempt.doom_at) && !*attempt.is_killed) engine_->doom_attempt(world);
+    if (is_due(attempt.doom_at) && !*attempt.is_killed) engine_->doom_attempt(world, {});
     if (const auto verdict = attempt.verdict) conclude_step(world, *verdict);
     if (is_due(attempt.give_up_step_at) && attempt.step && !attempt.verdict)
       end_step(world, {.status = 1});

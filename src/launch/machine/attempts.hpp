@@ -57,7 +57,7 @@ class Attempts final : public protocol::AttemptHost {
   void end_attempt(WorldId world) override;
   void run_step(WorldId world, protocol::AttemptStep step) override;
   void warn_attempt(WorldId world, protocol::AttemptCause cause) override;
-  void kill_attempt(WorldId world) override;
+  void kill_attempt(WorldId world, protocol::AttemptCause cause) override;
 
   // Runs `task` on the attempt's thread, and `then` on this one. An exception fails the step.
   // `has_waited` says that the task fails only once the folder has had time to recover.

@@ -121,7 +121,7 @@ void EventRecorder::world_started(WorldId world) {
   for (Rank rank = directory.world(world).first; rank < directory.world(world).end; ++rank) {
     const Place place = directory.place_of(rank);
     latest_in(place) = rank;
-    if (place.machine != self_ || plan_.is_ensemble()) continue;
+    if (place.machine != self_ || plan_.has_attempts()) continue;
     Json entry = record("rank_joined", self_);
     entry["rank"] = rank;
     if (directory.original_of(rank) != rank) entry["like"] = directory.original_of(rank);

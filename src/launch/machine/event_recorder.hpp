@@ -25,6 +25,9 @@ class EventRecorder {
   void link_stuck(MachineId machine, const std::string& seen);
   void world_started(WorldId world);
   void world_ended(WorldId world);
+  void team_started(WorldId world);
+  void team_ended(WorldId world, const protocol::AttemptResult& result);
+  void team_waits(std::uint32_t team);
   // Gives the cause of the failure that follows.
   void rank_not_started(Rank rank, const std::string& why) { not_started_[rank] = why; }
   void rank_failed(const protocol::RankEnd& end);
@@ -48,6 +51,7 @@ class EventRecorder {
   };
 
   Json record(std::string_view event, MachineId subject) const;
+  Json* record_of_team(std::string_view event, WorldId world);
   Rank& latest_in(Place place);
   std::vector<Rank> ranks_on(MachineId machine) const;
   void tell_if_first_live(Heard heard);

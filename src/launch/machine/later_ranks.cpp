@@ -1,5 +1,6 @@
 #include "launch/machine/later_ranks.hpp"
 
+#include "base/attempt_id.hpp"
 #include "launch/machine/rank_output.hpp"
 #include "wire/new_ranks.hpp"
 
@@ -26,11 +27,18 @@ Numbered command_of(const WorldEntry& world, Rank rank) {
   }
 }
 
+// A rank of a team is started like that of the team's first attempt.
+Rank original_of(const Plan& plan, const Directory& directory, Rank rank) {
+  if (!plan.has_teams()) return directory.original_of(rank);
+  const WorldEntry& world = directory.world(directory.world_of(rank));
+  return AttemptId::of(world).member * plan.teams.size + (rank - world.first);
+}
+
 // A command has the environment of the rank that gave it, back to one of the first world.
 Numbered program_of(const Plan& plan, const Directory& directory, Rank rank) {
   std::optional<Numbered> own;
   for (;;) {
-    rank = directory.original_of(rank);
+    rank = original_of(plan, directory, rank);
     const WorldEntry& world = directory.world(directory.world_of(rank));
     const Numbered its =
         world.order ? command_of(world, rank)
@@ -52,8 +60,9 @@ Numbered program_of(const Plan& plan, const Directory& directory, Rank rank) {
 std::function<RankSpec()> specify_later_rank(std::shared_ptr<const LaterRanks> machine,
                                              const Directory& directory, Rank rank) {
   Numbered its = program_of(machine->plan, directory, rank);
+  const Rank original = original_of(machine->plan, directory, rank);
   return [machine = std::move(machine), its = std::move(its), rank,
-          place = directory.place_of(rank), original = directory.original_of(rank)] {
+          place = directory.place_of(rank), original] {
     const Plan& plan = machine->plan;
     RankSpec spec = specify_rank(plan, machine->binding, original, place,
                                  find_executable(plan, place.machine, its.program, its.number));

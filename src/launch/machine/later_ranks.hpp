@@ -1,4 +1,4 @@
-// What it takes to start a rank that another has asked for.
+// What it takes to start a rank that another has asked for, or one of a team that starts again.
 #pragma once
 
 #include <functional>

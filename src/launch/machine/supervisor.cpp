@@ -14,6 +14,7 @@
 #include "launch/machine/event_recorder.hpp"
 #include "launch/machine/later_ranks.hpp"
 #include "launch/machine/rank_processes.hpp"
+#include "launch/machine/team_attempts.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -54,14 +55,15 @@ class MachineSupervisor final : public engine::Supervisor {
       : plan_(plan),
         self_(parts.self),
         lifeline_(parts.lifeline.get()),
-        has_initial_handler_(std::ranges::any_of(parts.ranks, returns_errors)),
+        has_initial_handler_(!plan.has_teams() && std::ranges::any_of(parts.ranks, returns_errors)),
         agent_(poller_, std::move(parts.agent),
                {[this](const auto& type, const auto& message) { on_order(type, message); }}),
         home_(plan.stand_ins ? home_among(slot_processors(plan, parts)) : Processors{}),
         ranks_(
-            std::move(parts.ranks),
+            plan.has_teams() ? std::vector<RankSpec>{} : std::move(parts.ranks),
             {[this](Rank rank, pid_t pid) {
                if (attempts_) attempts_->rank_moved(rank, pid);
+               if (teams_ && pid == 0) teams_->rank_ended(rank);
                agent_.send("process", {{"rank", rank}, {"pid", pid}});
                tell_of_children();
                if (pid == 0) hold_end(rank);
@@ -74,7 +76,11 @@ class MachineSupervisor final : public engine::Supervisor {
              }}),
         later_(std::make_shared<LaterRanks>(
             LaterRanks{plan, parts.binding.value(), std::move(parts.pipes)})),
-        events_(plan, parts.self) {}
+        events_(plan, parts.self) {
+    if (!plan.has_teams()) return;
+    teams_.emplace(later_, self_, std::move(parts.ranks), ranks_, events_,
+                   [this] { agent_.send("terminated"); });
+  }
 
   void start(engine::Engine& engine) override {
     engine_ = &engine;
@@ -87,6 +93,7 @@ class MachineSupervisor final : public engine::Supervisor {
     bind_thread(home_);
     ranks_.prepare(plan_, engine);
     if (attempts_) attempts_->start(engine, lifeline_);
+    if (teams_) teams_->start(engine);
   }
 
   void start_ranks() override {
@@ -98,6 +105,7 @@ class MachineSupervisor final : public engine::Supervisor {
     const Time now = read_clock();
     ranks_.tick(now);
     if (attempts_) attempts_->tick();
+    if (teams_) teams_->tick();
     desk_->tick(now);
     if (folder_ && events_.is_first_live() && events_.has_majority()) folder_->show_life();
     if (const auto ending = ensemble_ != nullptr ? ensemble_->tick(now) : std::nullopt)
@@ -116,6 +124,7 @@ class MachineSupervisor final : public engine::Supervisor {
     starts.reserve(ranks.size());
     for (const Rank rank : ranks) {
       starts.push_back({rank, attempts_ ? attempts_->specify_rank(rank)
+                              : teams_  ? teams_->specify_rank(rank)
                                         : specify_later_rank(later_, engine_->directory(), rank)});
     }
     agent_.send("more_ranks", {{"count", ranks.size()}});
@@ -125,6 +134,8 @@ class MachineSupervisor final : public engine::Supervisor {
   void cannot_start(Rank rank, const std::string& why) override {
     events_.rank_not_started(rank, why);
     if (attempts_) attempts_->rank_not_started(rank, why);
+    if (teams_)
+      engine_->abort_world(engine_->directory().world_of(rank), {protocol::kUnrunnableStatus, why});
   }
   void kill_rank(Rank rank) override { ranks_.kill_rank(rank); }
   void world_started(WorldId world) override {
@@ -134,7 +145,7 @@ class MachineSupervisor final : public engine::Supervisor {
   void world_ended(WorldId world) override {
     events_.world_ended(world);
     const WorldEntry& entry = engine_->directory().world(world);
-    if (attempts_) ranks_.forget_ended(entry.first, entry.end);
+    if (plan_.has_attempts()) ranks_.forget_ended(entry.first, entry.end);
   }
   void job_failed(const protocol::Verdict& flaw) override {
     agent_.send("flaw", {{"status", flaw.status}, {"reason", flaw.reason}});
@@ -209,6 +220,7 @@ class MachineSupervisor final : public engine::Supervisor {
   }
   protocol::AttemptHost* begin_attempts() {
     if (ensemble_ != nullptr) ensemble_->begin();
+    if (teams_) return &*teams_;
     return attempts_ ? &*attempts_ : nullptr;
   }
   protocol::checkpoint::Disk* start_disk() {
@@ -217,8 +229,9 @@ class MachineSupervisor final : public engine::Supervisor {
 
   void finish(const protocol::Verdict& verdict) {
     Json outcome = events_.outcome(verdict);
-    if (attempts_) outcome["failed_ranks"] = Json::array();  // each attempt has had its own end
-    if (attempts_ && outcome.at("expelled") && !outcome.at("retired"))
+    if (plan_.has_attempts())
+      outcome["failed_ranks"] = Json::array();  // each attempt has had its own end
+    if (plan_.has_attempts() && outcome.at("expelled") && !outcome.at("retired"))
       outcome["status"] = protocol::kUnfinishedStatus;
     if (disk_ != nullptr && disk_->unwritten > 0 && outcome.at("majority")) {
       events_.checkpoint_event(
@@ -233,7 +246,7 @@ class MachineSupervisor final : public engine::Supervisor {
                                         " no longer has the last save of a checkpoint; the folder "
                                         "was replaced or changed after that was written"}};
     }
-    if (const auto& late = ranks_.late_exit(); late && !attempts_) {
+    if (const auto& late = ranks_.late_exit(); late && !plan_.has_attempts()) {
       outcome["flaw"] = {{"status", late->status}, {"reason", late->reason}};
     }
     if (folder_ && outcome.at("majority") && outcome.at("first_live")) folder_->release();
@@ -257,6 +270,9 @@ class MachineSupervisor final : public engine::Supervisor {
     if (type == "abort") engine_->abort_job({message.at("status"), message.at("reason")});
     if (attempts_ && type == "close_slots") attempts_->expect_close();
     if (attempts_ && type == "warn") attempts_->close();
+    if (teams_ && type == "close_slots") teams_->expect_close();
+    if (teams_ && type == "warn") teams_->close();
+    if (teams_ && type == "job_ending") teams_->stop();
     if (type == "warn") ranks_.warn(message.at("signalled"));
     if (type == "warn" && disk_ != nullptr) disk_->hurried = true;
     if (type == "job_ending") ranks_.note_job_ending();
@@ -302,6 +318,7 @@ class MachineSupervisor final : public engine::Supervisor {
   EventRecorder events_;
   std::optional<AdminDesk> desk_;
   std::optional<Attempts> attempts_;
+  std::optional<TeamAttempts> teams_;
   std::optional<CheckpointFolder> folder_;
   Ensemble* ensemble_ = nullptr;  // attempts_ owns it
   protocol::checkpoint::Disk* disk_ = nullptr;

@@ -12,6 +12,7 @@ struct CommandLine {
   RankOrder order;
   MachineId machines = 0;
   MachineId spare_machines = 0;
+  std::string team_option;         // one that was given, and needs --team-size
   std::size_t cores_per_rank = 0;  // from PE=N
   std::vector<HostEntry> hosts;
   std::string self;

@@ -14,6 +14,7 @@
 #include "launch/plan/key.hpp"
 #include "launch/plan/slot_claims.hpp"
 #include "launch/plan/slurm.hpp"
+#include "launch/plan/team_layout.hpp"
 #include "launch/system/deadline.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/network.hpp"
@@ -32,6 +33,8 @@ void check_combination(const CommandLine& request) {
         formatted("--port {} leaves too few ports for {} stand-ins, which count up from it",
                   request.port, request.machines));
   }
+  if (!request.team_option.empty() && !request.plan.has_teams())
+    throw UserError(request.team_option + " is for teams, and needs --team-size");
   if (request.plan.remote.shell.empty()) throw UserError("--launcher-exec needs a command");
   if (request.launcher == "slurm" && !slurm::in_allocation()) {
     throw UserError("--launcher slurm works only inside an allocation; use salloc or sbatch");
@@ -207,6 +210,7 @@ void describe_launch(CommandLine& request) {
         (std::filesystem::path(program.directory) / "").lexically_normal();
     commands.push_back({program.ranks, program.command, typed(program.environment), directory});
   }
+  if (plan.has_teams()) commands.push_back(plan.teams);
   plan.commands = pack(commands);
   // The parts of an array, or of a heterogeneous job, have ids of their own beside the whole's.
   for (const char* name : {"SLURM_ARRAY_JOB_ID", "SLURM_JOB_ID_HET_GROUP_0", "SLURM_JOB_ID",
@@ -276,19 +280,24 @@ Plan make_plan(CommandLine request) {
     plan.stand_ins = true;
   }
   const Rank ranks = count_ranks(request);
+  if (plan.has_teams()) check_teams(plan.teams, ranks);
   if (takes_allocation && request.self.empty()) {
     const char* id = std::getenv(slurm::in_allocation() ? "SLURM_JOB_ID" : "PBS_NODEFILE");
     request.hosts = claim_slots(id != nullptr ? id : "", request.hosts, request.order, ranks,
                                 request.spare_machines > 0);
   }
-  plan.machine_of =
-      place_ranks(without_spares(request.hosts, request.spare_machines), request.order, ranks);
+  const std::vector<HostEntry> working = without_spares(request.hosts, request.spare_machines);
+  plan.machine_of = place_ranks(working, request.order, ranks);
+  MachineId last_used = std::ranges::max(plan.machine_of);
+  if (plan.has_teams()) {
+    plan.machine_of = lay_out_teams(plan, working, request.order);
+    last_used = std::max(last_used, std::ranges::max(plan.machine_of));
+  }
   request.hosts = DistinctHosts(request.hosts).hosts;
   if (!request.self.empty()) plan.self = find_self(request);
   plan.key = request.key_file.empty() ? random_key() : read_key_file(request.key_file);
 
-  const MachineId used =
-      request.spare_machines > 0 ? request.hosts.size() : std::ranges::max(plan.machine_of) + 1;
+  const MachineId used = request.spare_machines > 0 ? request.hosts.size() : last_used + 1;
   if (plan.self >= used) {
     throw UserError(formatted("the ranks fit on the first {} hosts, so {} has nothing to run", used,
                               request.self),

@@ -131,6 +131,21 @@ const std::vector<Option> kOptions = {
      [](GivenOption& use) {
        use.request.spare_machines = parse_integer(use.values[0], use.name, 0, 16384);
      }},
+    {"--team-size", "K",
+     "run the ranks as teams of K, each with its own MPI_COMM_WORLD, and start a team again when "
+     "it loses a rank or a machine",
+     [](GivenOption& use) { use.request.plan.teams.size = count(use); }},
+    {"--team-span", "M", "spread each team over M machines (default: as few as can be)",
+     [](GivenOption& use) {
+       use.request.plan.teams.span = count(use);
+       use.request.team_option = use.name;
+     }},
+    {"--max-restarts", "N",
+     "fail if a team is killed more than N times in a row without progress (default: 5)",
+     [](GivenOption& use) {
+       use.request.plan.teams.max_restarts = parse_integer(use.values[0], use.name, 0, 1'000'000);
+       use.request.team_option = use.name;
+     }},
     {"-f --hostfile --machinefile", "FILE",
      "read the hosts from FILE (default: the Slurm or PBS allocation, or this host)",
      [](GivenOption& use) {

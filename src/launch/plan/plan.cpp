@@ -63,6 +63,10 @@ Job Plan::job() const {
           .checkpoint_every = from_seconds(limits.checkpoint_every_s)};
   for (const Host& host : hosts)
     (host.is_added() ? job.added : job.machines).push_back(host.entry());
+  if (has_teams()) {
+    job.teams = {static_cast<std::uint32_t>(machine_of.size() / teams.size), teams.size,
+                 teams.max_restarts, std::exchange(job.machine_of, {})};
+  }
   return job;
 }
 

@@ -104,10 +104,16 @@ struct EnsemblePlan {
   bool shows_progress = false;
 };
 
+struct TeamPlan {
+  Rank size = 0;       // 0 without teams
+  MachineId span = 0;  // 0 for as few machines as can be
+  std::uint32_t max_restarts = 5;
+};
+
 struct Plan {
   Key key{};
   std::vector<Host> hosts;
-  std::vector<MachineId> machine_of;  // by rank
+  std::vector<MachineId> machine_of;  // by rank; with teams, of their first attempts in turn
   std::vector<Program> programs;      // in order of rank
   Strings environment;
   Inheritance inheritance;
@@ -117,6 +123,7 @@ struct Plan {
   Limits limits;
   RemoteStart remote;
   EnsemblePlan ensemble;
+  TeamPlan teams;
   std::string bind_to = "auto";
   std::size_t units_per_rank = 1;  // of those that bind_to names
   std::string interface;
@@ -135,7 +142,9 @@ struct Plan {
   std::vector<int> srun_tasks;
 
   bool is_ensemble() const { return !ensemble.state_dir.empty(); }
-  // Of the first world, or of each attempt.
+  bool has_teams() const { return teams.size != 0; }
+  bool has_attempts() const { return is_ensemble() || has_teams(); }
+  // As -n gives it.
   std::size_t world_size() const { return is_ensemble() ? programs[0].ranks : machine_of.size(); }
   std::vector<Rank> ranks_on(MachineId machine) const;
   std::size_t program_of(Rank rank) const;

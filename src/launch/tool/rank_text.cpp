@@ -66,7 +66,8 @@ std::string attempt_line(const Json& rank_states) {
     ranks.push_back(rank.at("rank"));
     if (hosts.empty() || rank.at("host") != hosts.back()) hosts.push_back(rank.at("host"));
   }
-  return formatted("  member {}, attempt {}: {} on {}\n",
+  return formatted("  {} {}, attempt {}: {} on {}\n",
+                   rank_states[0].contains("team") ? "team" : "member",
                    printable(rank_states[0].at("member").get<std::string>()),
                    to_text(rank_states[0].at("attempt")), list_ranks(ranks), list_names(hosts));
 }

@@ -43,8 +43,11 @@ RankStates list_rank_states(const Json& job, const std::set<Rank>& failed) {
   }
   for (const Json& attempt : job.value("attempts", Json::array())) {
     const Rank first = attempt.at("first_rank");
+    Json names{{"member", attempt.at("member")}, {"attempt", attempt.at("attempt")}};
+    if (job.value("teams", 0) > 0)
+      names["team"] = std::stoi(attempt.at("member").get<std::string>());
     for (Rank rank = first; rank < first + attempt.at("machine_of").size(); ++rank)
-      states[rank].update({{"member", attempt.at("member")}, {"attempt", attempt.at("attempt")}});
+      states[rank].update(names);
   }
   return states;
 }

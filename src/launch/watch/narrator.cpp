@@ -19,6 +19,7 @@ struct Group {
   std::size_t count = 0;
   std::vector<Rank> ranks;
   std::vector<Rank> targets;
+  std::vector<Rank> teams;
   Strings hosts;
   Strings observers;
   Strings checkpoints;
@@ -37,8 +38,10 @@ void add(Group& group, const Json& record) {
   if (record.contains("rank")) group.ranks.push_back(record["rank"]);
   for (const Json& rank : record.value("ranks", Json::array())) group.ranks.push_back(rank);
   if (record.contains("target")) group.targets.push_back(record["target"]);
+  if (record.contains("team")) group.teams.push_back(record["team"]);
   if (record.contains("name")) add_once(group.checkpoints, to_text(record["name"]));
   add_once(group.hosts, record.at("host"));
+  for (const Json& host : record.value("hosts", Json::array())) add_once(group.hosts, host);
   add_once(group.observers, record.at("seen_by"));
   group.reason = record.value("reason", "");
   group.longest_s = std::max(group.longest_s, record.value("seconds", 0.0));
@@ -91,6 +94,17 @@ std::string checkpoint_line(const Group& group) {
                    list_names(group.checkpoints), news);
 }
 
+std::string team_line(const Group& group) {
+  const std::string who = list_numbers("team", group.teams);
+  const bool many = std::ranges::min(group.teams) != std::ranges::max(group.teams);
+  if (group.event == "team_started")
+    return formatted("{} started again on {}", who, list_names(group.hosts));
+  if (group.event == "team_waiting")
+    return formatted("{} {} for free slots; tidelock add brings more", who,
+                     many ? "wait" : "waits");
+  return formatted("{} {} ended because {}", who, many ? "were" : "was", group.reason);
+}
+
 std::string duration(double seconds) {
   return seconds < 1 ? formatted("{:.0f} ms", seconds * 1000) : formatted("{:.1f} s", seconds);
 }
@@ -130,6 +144,12 @@ std::string rank_line(const Group& group) {
                    where, time, group.waiters);
 }
 
+// Teams share a line only if one event has struck them.
+std::string cause_of(const Json& record) {
+  return record.at("event") == "team_ended" ? record.value("reason", "")
+                                            : record.value("cause", record.value("on_disk", ""));
+}
+
 // News of a `machine` joins no line that comes before other news of it.
 Group& group_for(std::vector<Group>& groups, const std::string& event, const std::string& cause,
                  const std::string& machine = "") {
@@ -153,8 +173,7 @@ std::string describe_lost_checkpoint(const std::string& on_disk) {
 Strings narrate(const std::vector<Json>& records) {
   std::vector<Group> groups;
   for (const Json& record : records) {
-    Group& group = group_for(groups, record.at("event"),
-                             record.value("cause", record.value("on_disk", "")), record.at("host"));
+    Group& group = group_for(groups, record.at("event"), cause_of(record), record.at("host"));
     if (group.count == 0) group.time = record.at("time");
     add(group, record);
   }
@@ -164,6 +183,7 @@ Strings narrate(const std::vector<Json>& records) {
     const bool of_machines = group.event.starts_with("machine_") || group.event == "link_stuck";
     lines.push_back(formatted("{:%T} {}", *std::localtime(&time),
                               of_machines                               ? machine_line(group)
+                              : group.event.starts_with("team_")        ? team_line(group)
                               : !group.event.starts_with("checkpoint_") ? rank_line(group)
                                                                         : checkpoint_line(group)));
   }

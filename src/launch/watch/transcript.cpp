@@ -40,6 +40,11 @@ void Transcript::add_record(const Json& record) {
   write(record);
   if (event == "save") return;
   if (event == "rank_aborted") return;  // the abort that counts is told with the outcome
+  const bool is_team_news = event == "team_started" ? record.at("attempt") != 1
+                            : event == "team_ended"
+                                ? record.at("cause") != "done" && record.at("cause") != "program"
+                                : true;
+  if (!is_team_news) return;
   if (record.contains("text")) {
     flush();
     return console_.say(record.at("text").get<std::string>());

@@ -35,22 +35,26 @@ std::string describe_halt(const std::string& name) {
 
 std::string name_of_window(ContextId window) { return formatted("{:x}", window); }
 
-std::string list_ranks(std::vector<Rank> ranks, std::size_t most_runs) {
-  std::ranges::sort(ranks);
-  ranks.erase(std::unique(ranks.begin(), ranks.end()), ranks.end());
-  if (ranks.empty()) return "no ranks";
-  if (ranks.size() == 1) return formatted("rank {}", ranks[0]);
+std::string list_numbers(std::string_view noun, std::vector<Rank> numbers, std::size_t most_runs) {
+  std::ranges::sort(numbers);
+  numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
+  if (numbers.empty()) return formatted("no {}s", noun);
+  if (numbers.size() == 1) return formatted("{} {}", noun, numbers[0]);
   Strings runs;
   std::size_t next = 0;
-  while (next < ranks.size() && runs.size() < most_runs) {
-    const Rank first = ranks[next++];
-    while (next < ranks.size() && ranks[next] == ranks[next - 1] + 1) ++next;
-    const Rank last = ranks[next - 1];
+  while (next < numbers.size() && runs.size() < most_runs) {
+    const Rank first = numbers[next++];
+    while (next < numbers.size() && numbers[next] == numbers[next - 1] + 1) ++next;
+    const Rank last = numbers[next - 1];
     runs.push_back(first == last ? formatted("{}", first) : formatted("{}-{}", first, last));
   }
   const std::string rest =
-      next < ranks.size() ? formatted(" and {} more", ranks.size() - next) : "";
-  return formatted("{} ranks ({}{})", ranks.size(), fmt::join(runs, ", "), rest);
+      next < numbers.size() ? formatted(" and {} more", numbers.size() - next) : "";
+  return formatted("{} {}s ({}{})", numbers.size(), noun, fmt::join(runs, ", "), rest);
+}
+
+std::string list_ranks(std::vector<Rank> ranks, std::size_t most_runs) {
+  return list_numbers("rank", std::move(ranks), most_runs);
 }
 
 std::string said_of_ranks(std::size_t count, const std::string& cause) {

@@ -18,6 +18,9 @@ std::string name_of_window(ContextId window);
 
 // "rank 3" or "6 ranks (0-3, 8, 10)". Past `most_runs` runs, the rest are only counted.
 std::string list_ranks(std::vector<Rank> ranks, std::size_t most_runs = 12);
+// The same for other things with numbers.
+std::string list_numbers(std::string_view noun, std::vector<Rank> numbers,
+                         std::size_t most_runs = 12);
 // From what happened to each of `count` ranks: "was killed" or "were killed".
 std::string said_of_ranks(std::size_t count, const std::string& cause);
 // "a, b, c and 5 more".

@@ -8,6 +8,7 @@
 #include "mpi/port/flush.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/srun_task.hpp"
+#include "mpi/port/teams.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
@@ -34,19 +35,27 @@ void await_news_of_death() {
   }
 }
 
-}  // namespace
-
-void abort_job(int status, std::string_view reason, bool follows_death) {
-  exit_status = status;
+[[noreturn]] void abort_as(const wire::Abort& abort, std::string_view reason) {
+  exit_status = abort.status;
   if (!channel.launched || channel.mailbox == nullptr) {
     fmt::print(stderr, "{}\n", reason);
   } else {
-    if (follows_death) await_news_of_death();
+    if (abort.follows_death != 0) await_news_of_death();
     reason = reason.substr(0, 1024);
     std::byte* body = begin_record(wire::header_for<wire::Abort>(0, channel.rank, reason.size()));
-    std::memcpy(wire::put(body, wire::Abort{status, follows_death}), reason.data(), reason.size());
+    std::memcpy(wire::put(body, abort), reason.data(), reason.size());
   }
   flush_output_and(leave);
+}
+
+}  // namespace
+
+void abort_job(int status, std::string_view reason, bool follows_death) {
+  abort_as({.status = status, .follows_death = follows_death}, reason);
+}
+
+void abort_whole_job(int status, std::string_view reason) {
+  abort_as({.status = status, .is_of_whole_job = 1}, reason);
 }
 
 }  // namespace tidelock::mpi::port

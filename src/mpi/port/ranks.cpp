@@ -3,6 +3,7 @@
 
 #include "base/format.hpp"
 #include "mpi/port/channel.hpp"
+#include "mpi/port/teams.hpp"
 #include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi::port {
@@ -73,7 +74,19 @@ void for_each_in_family(const std::function<void(Rank)>& visit) {
 
 WorldId world_of(Rank rank) { return entry_of(rank).world; }
 
-bool is_in_ensemble() { return entry_of(channel.rank).family != kFirstWorld; }
+bool is_in_ensemble() { return entry_of(channel.rank).family != kFirstWorld && team_count() == 0; }
+
+AttemptId attempt_of(Rank rank) {
+  return entry_of(rank).family == kFirstWorld ? AttemptId{0, 1} : AttemptId::of(entry_of(rank));
+}
+
+// The engine writes only to its latest table.
+wire::WorldFate end_of_world(Rank rank) {
+  map_new_entries();
+  wire::WorldFate fate = wire::WorldFate::kRunning;
+  if (rank < table.size()) __atomic_load(&table[rank].world_fate, &fate, __ATOMIC_ACQUIRE);
+  return fate;
+}
 
 Rank slots() { return channel.page->slots.load(); }
 

@@ -1,4 +1,4 @@
-// The part of a later world's life that only an ensemble's attempts have.
+// The part of a later world's life that only attempts have.
 #include "base/format.hpp"
 #include "protocol/cluster/later_worlds.hpp"
 
@@ -20,11 +20,13 @@ void LaterWorlds::follow_attempt(World& world, Time now) {
       (judge.has_ranks() - roster_.live() - roster_.final() - judge.progress().finalized)
           .find_first();
   const Time hold_limit = directory_.start().hold_limit;
+  const bool is_team = directory_.start().has_teams();
   if (world.is_here && silent != MachineSet::npos && !world.abort &&
-      ((hold_limit != 0s && hold_limit < roster_.expel_after()) || has_window_handler())) {
+      (is_team || (hold_limit != 0s && hold_limit < roster_.expel_after()) ||
+       has_window_handler())) {
     const AttemptProgress before = world.attempt;
     world.attempt.merge(
-        {{.cause = AttemptCause::kMachine,
+        {{.cause = is_team ? AttemptCause::kStalled : AttemptCause::kMachine,
           .reason = formatted("{} was silent for a while", directory_.machine(silent).name)}});
     world.must_report |= world.attempt != before;
   }
@@ -79,6 +81,39 @@ AttemptResult LaterWorlds::result_of(WorldId id, const World& world) const {
   }
   if (slots >= directory_.world(id).end - directory_.world(id).first) result.suspect = suspect;
   return result;
+}
+
+// No machine of a team has more to do after its ranks, so whoever has all their ends can judge.
+// A pause or a silence only explains a failure.
+AttemptResult LaterWorlds::result_of_team(const World& world) const {
+  const Verdict verdict = verdict_on(world);
+  const bool is_cut_short = world.abort || world.attempt.has(AttemptProgress::kWarned) ||
+                            world.attempt.has(AttemptProgress::kDoomed);
+  if (verdict.status == 0 && !is_cut_short) return {};
+  AttemptProgress all = world.attempt;
+  all.merge({{.cause = AttemptCause::kProgram, .reason = verdict.reason}});
+  if (all.result.status == 0) all.result.status = verdict.status != 0 ? verdict.status : 1;
+  all.result.suspect.reset();
+  return all.result;
+}
+
+// Every machine knows where the first attempts lie, so each adds them by itself.
+void LaterWorlds::start_teams() {
+  const Teams& teams = directory_.start().teams;
+  std::vector<std::uint32_t> used(directory_.machines());
+  auto machine = teams.machine_of.begin();
+  for (std::uint32_t team = 0; team < teams.count; ++team) {
+    WorldStart first{.token = AttemptId{team, 1}.token()};
+    for (Rank rank = 0; rank < teams.size; ++rank, ++machine)
+      add_place(first.slots, {*machine, SlotId{used[*machine]++}});
+    std::set<Place> taken;
+    start(first, taken);
+  }
+}
+
+void LaterWorlds::stop_teams() {
+  are_teams_stopped_ = true;
+  changed_.insert(kFirstWorld);
 }
 
 bool LaterWorlds::takes_no_attempts(MachineId id) const {

@@ -35,7 +35,7 @@ void fields(auto& io, Is<RankRun> auto& s) { io(s.first, s.count); }
 void fields(auto& io, Is<WorldOrder> auto& s) { io(s.asker, s.like, s.commands); }
 void fields(auto& io, Is<WorldStart> auto& s) { io(s.token, s.parent, s.slots, s.size, s.order); }
 void fields(auto& io, Is<AttemptResult> auto& s) {
-  io(s.cause, s.prepared, s.status, s.reason, s.suspect);
+  io(s.cause, s.prepared, s.status, s.reason, s.suspect, s.progressed);
 }
 void fields(auto& io, Is<WorldEnd> auto& s) {
   io(s.world, s.status, s.reason, s.is_loss, s.attempt);

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/format.hpp"
+#include "protocol/attempt_host.hpp"
+
 namespace tidelock::protocol::cluster {
 
 LaterWorlds::LaterWorlds(Directory& directory, MachineId self, Gossip& gossip, ExitJudge& first,
@@ -37,13 +40,18 @@ bool LaterWorlds::any_at_work() const {
 }
 
 Verdict LaterWorlds::verdict() const {
+  if (teams_left_ > 0) {
+    return {kUnfinishedStatus, formatted("the job was stopped before {} of its {} teams were done",
+                                         teams_left_, directory_.start().teams.count)};
+  }
   return first_flaw_.status != 0 || first_.makes_losses_good(roster_.final()) ? first_flaw_
                                                                               : first_loss_;
 }
 
 // A machine that has resigned will see no view end them.
 bool LaterWorlds::keep_job_going() const {
-  if (host_.is_ensemble()) return true;
+  if (directory_.start().has_teams() ? teams_left_ > 0 && !are_teams_stopped_ : host_.is_ensemble())
+    return true;
   if (roster_.has_resigned()) return has_ranks_running_here();
   return !running_.empty() || gossip_.wishes().extend_job();
 }
@@ -243,6 +251,7 @@ void LaterWorlds::end(const WorldEnd& end) {
   }
   Verdict& kept = end.is_loss ? first_loss_ : first_flaw_;
   if (entry.order && kept.status == 0) kept = {end.status, end.reason};
+  if (teams_left_ > 0 && end.attempt && end.attempt->cause == AttemptCause::kNone) --teams_left_;
   if (end.attempt)
     calls_.emplace_back([this, end] { host_.attempt_ended(end.world, *end.attempt); });
   calls_.emplace_back([this, end] { host_.world_ended(end.world, {end.status, end.reason}); });
@@ -355,7 +364,7 @@ void LaterWorlds::follow(WorldId id, World& world, Time now) {
       world.abort || !is_ordered || judge.progress().initialized ? verdict_on(world) : Verdict{};
   WorldEnd end{.world = id, .status = verdict.status, .is_loss = judge.progress().exit_code == 0};
   if (host_.is_ensemble()) {
-    end.attempt = result_of(id, world);
+    end.attempt = directory_.start().has_teams() ? result_of_team(world) : result_of(id, world);
   } else {
     end.reason = verdict.reason.substr(0, VerdictNotice::kLongestReason);
   }

@@ -34,10 +34,12 @@ class LaterWorlds {
   Verdict verdict() const;
   std::optional<Verdict> take_job_abort() { return std::exchange(job_abort_, std::nullopt); }
 
-  // For an ensemble: see Membership. These are in attempts.cpp.
+  // For an ensemble or teams: see Membership. These are in attempts.cpp.
   std::optional<AttemptState> attempt_state(WorldId id) const;
   bool leads() const;
   std::vector<MachineOffer> offers() const;
+  void start_teams();
+  void stop_teams();
 
   // From this machine and its ranks.
   void ask_for(const WorldStart& start);
@@ -103,6 +105,7 @@ class LaterWorlds {
   std::optional<MachineId> place_of_loss(const World& world) const;
   MachineId place_of_failure(WorldId id, const World& world) const;
   AttemptResult result_of(WorldId id, const World& world) const;
+  AttemptResult result_of_team(const World& world) const;
   bool takes_no_attempts(MachineId id) const;
   Verdict verdict_on(const World& world) const;
 
@@ -128,6 +131,8 @@ class LaterWorlds {
   std::set<WorldId> changed_;
   bool wishes_changed_ = false;
   bool are_abandoned_ = false;
+  std::uint32_t teams_left_ = directory_.start().teams.count;
+  bool are_teams_stopped_ = false;
 };
 
 }  // namespace tidelock::protocol::cluster

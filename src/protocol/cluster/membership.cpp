@@ -258,12 +258,15 @@ bool Membership::is_patient() const {
 bool Membership::is_free(Place place) const { return parts_->later.is_free(place); }
 
 bool Membership::has_later_work() const {
-  return parts_->later.keep_job_going() && parts_->later.any_at_work();
+  return parts_->later.keep_job_going() &&
+         (parts_->directory.start().has_teams() || parts_->later.any_at_work());
 }
 
-bool Membership::is_out() const {
-  return state(parts_->self) == MachineState::kExpelled || parts_->gossip.roster().has_resigned();
-}
+bool Membership::is_out() const { return is_expelled() || parts_->gossip.roster().has_resigned(); }
+
+bool Membership::is_expelled() const { return state(parts_->self) == MachineState::kExpelled; }
+
+std::vector<MachineOffer> Membership::offers() const { return parts_->later.offers(); }
 
 std::optional<AttemptState> Membership::attempt_state(WorldId world) const {
   return parts_->later.attempt_state(world);
@@ -419,9 +422,21 @@ void Membership::abort_world(WorldId world, const Verdict& verdict, Time now) {
   parts_->settle(now);
 }
 
-void Membership::start_world(const WorldStart& start, Time now) {
-  parts_->later.ask_for(start);
+void Membership::start_world(const WorldStart& start, Time now) { start_worlds({start}, now); }
+
+void Membership::start_worlds(const std::vector<WorldStart>& starts, Time now) {
+  for (const WorldStart& start : starts) parts_->later.ask_for(start);
   parts_->settle(now);
+}
+
+void Membership::start_teams(Time now) {
+  parts_->later.start_teams();
+  parts_->settle(now);
+}
+
+void Membership::stop_teams(Time now) {
+  parts_->later.stop_teams();
+  close_slots(now);
 }
 
 void Membership::admit(std::uint64_t token, const MachineEntry& entry, Time now) {

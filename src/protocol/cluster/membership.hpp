@@ -141,7 +141,7 @@ class Membership {
     // One of this machine's ranks is to be killed. It may have ended already.
     virtual void rank_evicted(Rank /*rank*/) {}
 
-    // In an ensemble every later world is an attempt, and the job does not end by itself.
+    // Or has teams. Every later world is then an attempt. An ensemble does not end by itself.
     virtual bool is_ensemble() const { return false; }
     virtual void attempt_changed() {}  // one that has ranks here may have
     virtual void attempt_ended(WorldId /*world*/, const AttemptResult& /*result*/) {}
@@ -188,8 +188,10 @@ class Membership {
   bool may_be_over() const;
   // This machine has been expelled, or has resigned.
   bool is_out() const;
+  bool is_expelled() const;
   std::optional<AttemptState> attempt_state(WorldId world) const;
-  // By machine, if this is the lowest live one of a majority.
+  // By machine. The second gives them only if this is the lowest live one of a majority.
+  std::vector<MachineOffer> offers() const;
   std::optional<std::vector<MachineOffer>> offers_if_leading() const;
   std::size_t news_kept() const;
   std::vector<wire::RankNews> news_on(std::uint64_t topic) const;
@@ -244,11 +246,16 @@ class Membership {
   // a world with its token is added, or world_refused() is called. That is final, unless this
   // machine is out of the job or without a majority, or another asks with the same token.
   void start_world(const WorldStart& start, Time now);
+  void start_worlds(const std::vector<WorldStart>& starts, Time now);  // in one ballot, if they fit
   // The same, but this chooses the slots, and chooses again for as long as rivals take them. It is
   // refused once there have been too few for timing::kSlotWait.
   void request_world(const WorldRequest& request, Time now);
   // Ends the token's world, now or when it starts, with a status of 0.
   void call_off_world(std::uint64_t token, Time now);
+  // Before any other call. The teams' first attempts need no agreement.
+  void start_teams(Time now);
+  // Closes the slots, and lets the job end although not all teams are done.
+  void stop_teams(Time now);
   // No request will choose this machine any more.
   void close_slots(Time now);
 

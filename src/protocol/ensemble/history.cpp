@@ -43,6 +43,22 @@ std::optional<Ending> ending_named(std::string_view name) {
   return static_cast<Ending>(found - kEndings.begin());
 }
 
+Ending ending_for(AttemptCause cause) {
+  constexpr std::array<std::pair<AttemptCause, Ending>, 11> kPairs{
+      {{AttemptCause::kNone, Ending::kDone},
+       {AttemptCause::kCheck, Ending::kCheck},
+       {AttemptCause::kProgram, Ending::kProgram},
+       {AttemptCause::kPrepare, Ending::kPrepare},
+       {AttemptCause::kKilled, Ending::kKilled},
+       {AttemptCause::kStalled, Ending::kStalled},
+       {AttemptCause::kSlow, Ending::kSlow},
+       {AttemptCause::kMachine, Ending::kMachine},
+       {AttemptCause::kDrained, Ending::kDrained},
+       {AttemptCause::kStopped, Ending::kStopped},
+       {AttemptCause::kUnrunnable, Ending::kStopped}}};
+  return std::ranges::find(kPairs, cause, &std::pair<AttemptCause, Ending>::first)->second;
+}
+
 std::string_view name_of(MemberState state) {
   constexpr std::array kNames{"waiting", "running", "done", "failed"};
   return kNames.at(static_cast<std::size_t>(state));

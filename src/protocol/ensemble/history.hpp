@@ -29,6 +29,7 @@ enum class Ending : std::uint8_t {
 
 std::string_view name_of(Ending ending);
 std::optional<Ending> ending_named(std::string_view name);
+Ending ending_for(AttemptCause cause);
 
 struct Attempt {
   std::uint32_t number = 0;

@@ -55,7 +55,73 @@ void take_from_fewest(Candidates candidates, std::uint32_t count, std::vector<Sl
   }
 }
 
+using Seats = std::vector<std::optional<Place>>;  // by rank
+
+// Its own slot if that is free, or else another there.
+std::optional<Place> take_near(Place home, std::vector<SlotRun>& free) {
+  if (free.empty()) return std::nullopt;
+  const auto own = std::ranges::find_if(free, [&](const SlotRun& run) {
+    return number_of(home.slot) - number_of(run.first) < run.count;
+  });
+  const auto run = own != free.end() ? own : free.begin();
+  const SlotId slot = own != free.end() ? home.slot : run->first;
+  const std::uint32_t before = number_of(slot) - number_of(run->first);
+  const SlotRun after{home.machine, SlotId{number_of(slot) + 1}, run->count - before - 1};
+  run->count = before;
+  free.insert(run + 1, after);
+  std::erase_if(free, [](const SlotRun& each) { return each.count == 0; });
+  return Place{home.machine, slot};
+}
+
+Seats take_homes(const std::vector<SlotRun>& homes, std::vector<MachineOffer>& offers) {
+  Seats seats;
+  for_each_place({.slots = homes}, [&](Place home) {
+    seats.push_back(home.machine < offers.size() ? take_near(home, offers[home.machine].free)
+                                                 : std::nullopt);
+  });
+  return seats;
+}
+
+void give_back(const Seats& seats, std::vector<MachineOffer>& offers) {
+  for (const std::optional<Place>& seat : seats) {
+    if (seat) add_place(offers[seat->machine].free, *seat);
+  }
+}
+
+// Finds slots for those that have none. Returns all, or nothing.
+std::vector<SlotRun> complete(const Seats& seats, std::vector<MachineOffer>& offers) {
+  const auto lacking =
+      static_cast<std::uint32_t>(std::ranges::count(seats, std::optional<Place>()));
+  std::vector<Place> found;
+  if (lacking > 0) {
+    for_each_place({.slots = take_slots(offers, lacking, true)},
+                   [&](Place place) { found.push_back(place); });
+  }
+  if (found.size() < lacking) return {};
+  std::vector<SlotRun> slots;
+  for (auto next = found.begin(); const std::optional<Place>& seat : seats)
+    add_place(slots, seat ? *seat : *next++);
+  return slots;
+}
+
 }  // namespace
+
+// No lost rank takes the home of another team's, unless that team could not start anyway.
+std::vector<std::vector<SlotRun>> take_slots_again(const std::vector<std::vector<SlotRun>>& homes,
+                                                   std::vector<MachineOffer>& offers) {
+  std::vector<Seats> seats(homes.size());
+  std::vector<std::vector<SlotRun>> slots(homes.size());
+  for (std::size_t i = 0; i < homes.size(); ++i) seats[i] = take_homes(homes[i], offers);
+  for (std::size_t i = 0; i < homes.size(); ++i) slots[i] = complete(seats[i], offers);
+  for (std::size_t i = 0; i < homes.size(); ++i) {
+    if (slots[i].empty()) give_back(seats[i], offers);
+  }
+  for (std::size_t i = 0; i < homes.size(); ++i) {
+    if (slots[i].empty()) slots[i] = complete(take_homes(homes[i], offers), offers);
+    if (slots[i].empty()) break;  // all have the same size
+  }
+  return slots;
+}
 
 std::vector<SlotRun> take_slots(std::vector<MachineOffer>& offers, std::uint32_t count,
                                 bool may_use_slow) {

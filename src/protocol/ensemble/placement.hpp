@@ -16,4 +16,9 @@ std::vector<SlotRun> take_slots_avoiding(const std::vector<std::set<MachineId>>&
                                          std::vector<MachineOffer>& offers, std::uint32_t count,
                                          bool may_use_slow);
 
+// Takes slots for teams that start again. `homes` has each one's last slots, by rank. A rank goes
+// back to its machine if it can, since its saves are there. A team that finds too few gets none.
+std::vector<std::vector<SlotRun>> take_slots_again(const std::vector<std::vector<SlotRun>>& homes,
+                                                   std::vector<MachineOffer>& offers);
+
 }  // namespace tidelock::protocol::ensemble

@@ -11,22 +11,6 @@ namespace {
 // While so many wait for other machines, a bad one draws no further members.
 constexpr std::size_t kMostPassedOver = 16;
 
-Ending ending_for(AttemptCause cause) {
-  constexpr std::array<std::pair<AttemptCause, Ending>, 11> kPairs{
-      {{AttemptCause::kNone, Ending::kDone},
-       {AttemptCause::kCheck, Ending::kCheck},
-       {AttemptCause::kProgram, Ending::kProgram},
-       {AttemptCause::kPrepare, Ending::kPrepare},
-       {AttemptCause::kKilled, Ending::kKilled},
-       {AttemptCause::kStalled, Ending::kStalled},
-       {AttemptCause::kSlow, Ending::kSlow},
-       {AttemptCause::kMachine, Ending::kMachine},
-       {AttemptCause::kDrained, Ending::kDrained},
-       {AttemptCause::kStopped, Ending::kStopped},
-       {AttemptCause::kUnrunnable, Ending::kStopped}}};
-  return std::ranges::find(kPairs, cause, &std::pair<AttemptCause, Ending>::first)->second;
-}
-
 // It may have one, or one more after each --retry-failed.
 const Attempt* excused_attempt(const Member& member) {
   const auto found = std::ranges::find_if(member.attempts, [&](const Attempt& each) {
@@ -72,11 +56,16 @@ void Scheduler::started(const AttemptStart& start) {
     if (machines.insert(run.machine).second)
       attempt.hosts.push_back(host_.machine_name(run.machine));
   }
-  suspicion_.started(start.id.member, std::move(machines));
+  if (has_teams()) {
+    homes_[start.id.member] = start.slots;
+  } else {
+    suspicion_.started(start.id.member, std::move(machines));
+  }
   note(start.id.member, attempt);
 }
 
 void Scheduler::ended(AttemptId id, const AttemptResult& result) {
+  if (has_teams()) return team_ended(id, result);
   Member& member = history_.members.at(id.member);
   if (result.prepared) member.prepared = id.number;
   const bool is_excused =
@@ -124,6 +113,7 @@ void Scheduler::recall_excuse(std::uint32_t index, std::size_t machines) {
 
 std::vector<AttemptStart> Scheduler::next(const std::vector<MachineOffer>& offers) {
   if (waiting_.empty() || !host_.folder_trouble().empty()) return {};
+  if (has_teams()) return next_teams(offers);
   std::vector<MachineOffer> left = offers;
   std::vector<AttemptStart> starts;
   std::uint64_t good_slots = 0;
@@ -146,6 +136,7 @@ std::vector<AttemptStart> Scheduler::next(const std::vector<MachineOffer>& offer
 }
 
 auto Scheduler::ending(const std::vector<MachineOffer>& offers) -> std::optional<Ending> {
+  if (has_teams()) return end_of_wait();
   if (const std::string trouble = host_.folder_trouble(); !trouble.empty())
     return Ending{kUnfinishedStatus, trouble};
   if (!host_.has_recorded_all()) return std::nullopt;

@@ -1,0 +1,202 @@
+#include "launch/machine/team_attempts.hpp"
+
+#include <csignal>
+#include <thread>
+
+#include "base/format.hpp"
+#include "launch/link/pulse.hpp"
+#include "launch/machine/attempt_strays.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+using protocol::AttemptCause;
+
+constexpr Time kWatchEvery = 200ms;
+
+}  // namespace
+
+TeamAttempts::TeamAttempts(std::shared_ptr<const LaterRanks> machine, MachineId self,
+                           std::vector<RankSpec> first, RankProcesses& ranks, EventRecorder& events,
+                           std::function<void()> terminated)
+    : machine_(std::move(machine)),
+      self_(self),
+      ranks_(ranks),
+      events_(events),
+      terminated_(std::move(terminated)),
+      scheduler_(machine_->plan.job().teams, *this) {
+  for (RankSpec& spec : first) first_[spec.rank] = std::move(spec);
+}
+
+void TeamAttempts::start(engine::Engine& engine) {
+  engine_ = &engine;
+  errands_.watch(engine.poller(), [this] { errands_.run(); });
+  signals_.emplace(engine.poller(), std::initializer_list<int>{SIGTERM}, [this](int) {
+    close();
+    terminated_();
+  });
+}
+
+std::string TeamAttempts::machine_name(MachineId machine) const {
+  return engine_->directory().machine(machine).name;
+}
+
+ProcessMark TeamAttempts::mark_of_rank(Rank rank) const {
+  const Directory& directory = engine_->directory();
+  return mark_for(directory.world_of(rank), number_of(directory.slot_of(rank)),
+                  directory.machine(self_).slots);
+}
+
+void TeamAttempts::begin_attempt(WorldId world) {
+  Attempt& attempt = attempts_[world];
+  for (const Rank rank : engine_->directory().ranks_of(world, self_))
+    attempt.marks.insert(mark_of_rank(rank));
+}
+
+void TeamAttempts::end_attempt(WorldId world) {
+  const WorldEntry& entry = engine_->directory().world(world);
+  first_.erase(first_.lower_bound(entry.first), first_.lower_bound(entry.end));
+  attempts_.erase(world);
+}
+
+std::function<RankSpec()> TeamAttempts::specify_rank(Rank rank) {
+  std::function<RankSpec()> specify;
+  if (auto first = first_.extract(rank)) {
+    specify = [kept = std::make_shared<RankSpec>(std::move(first.mapped()))] {
+      return std::move(*kept);
+    };
+  } else {
+    specify = specify_later_rank(machine_, engine_->directory(), rank);
+  }
+  return [specify = std::move(specify), mark = mark_of_rank(rank)] {
+    RankSpec spec = specify();
+    spec.mark = mark;
+    return spec;
+  };
+}
+
+void TeamAttempts::rank_ended(Rank rank) {
+  const auto found = attempts_.find(engine_->directory().world_of(rank));
+  if (found == attempts_.end()) return;
+  clock_.advance();
+  found->second.judge_at = clock_.running() + kSignalLag;
+  signals_->take_all();
+  if (drain_at_ && !found->second.is_killed) note_signal(found->first);
+}
+
+// A scheduler may signal children before their parents. So the ends of ranks are taken for their
+// own only if this process has had no SIGTERM a moment later.
+void TeamAttempts::run_step(WorldId world, protocol::AttemptStep /*step*/) {
+  attempts_.at(world).awaits_judgement = true;
+  errands_.post([=, this] { judge(world); });
+}
+
+void TeamAttempts::judge(WorldId world) {
+  const auto found = attempts_.find(world);
+  if (found == attempts_.end() || !found->second.awaits_judgement) return;
+  Attempt& attempt = found->second;
+  if (clock_.running() < attempt.judge_at && !attempt.is_struck && !attempt.dismiss_at) return;
+  signals_->take_all();
+  attempt.awaits_judgement = false;
+  engine_->step_ended(world, {});
+}
+
+// The SIGTERM that another host has had may be on its way here too.
+void TeamAttempts::warn_attempt(WorldId world, AttemptCause /*cause*/) {
+  attempts_.at(world).dismiss_at = clock_.running() + kSameSignal;
+}
+
+// After a failure of the program, its filters get the time that they do in any job.
+void TeamAttempts::kill_attempt(WorldId world, AttemptCause cause) {
+  Attempt& attempt = attempts_.at(world);
+  attempt.is_killed = true;
+  attempt.is_struck = cause >= AttemptCause::kKilled;
+  if (!attempt.is_struck || is_stopped_) return;
+  strays_.merge(attempt.marks);
+  errands_.post([this] { kill_strays(); });
+}
+
+// One pass serves all attempts, since it takes a list of all of this process's children.
+void TeamAttempts::kill_strays() try {
+  if (strays_.empty()) return;
+  std::thread([marks = std::exchange(strays_, {})] {
+    try {
+      kill_marked(marks);
+    } catch (
+        const std::system_error&) {  // NOLINT(bugprone-empty-catch): the job's end sees to them
+    }
+  }).detach();
+} catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): likewise
+}
+
+void TeamAttempts::team_started(WorldId world) { events_.team_started(world); }
+
+void TeamAttempts::team_ended(WorldId world, const protocol::AttemptResult& result) {
+  events_.team_ended(world, result);
+}
+
+void TeamAttempts::team_waits(std::uint32_t team) {
+  if (!is_stopped_ && !scheduler_.failure()) events_.team_waits(team);
+}
+
+void TeamAttempts::expect_close() {
+  engine_->close_slots();
+  if (!drain_at_) drain_at_ = clock_.running() + kSameSignal;
+}
+
+void TeamAttempts::close() {
+  expect_close();
+  is_closed_ = true;
+  for (const auto& [world, attempt] : attempts_) note_signal(world);
+}
+
+void TeamAttempts::stop() {
+  is_stopped_ = true;
+  engine_->stop_teams();
+  for (const auto& [world, attempt] : attempts_) note_signal(world);
+}
+
+void TeamAttempts::note_signal(WorldId world) {
+  engine_->stop_attempt(world, AttemptCause::kStopped,
+                        is_stopped_ ? "the job had SIGTERM" : machine_name(self_) + " had SIGTERM");
+}
+
+void TeamAttempts::tick() {
+  clock_.advance();
+  const Time now = clock_.running();
+  if (drain_at_ && now >= *drain_at_ && !is_stopped_ && !engine_->health(self_).draining)
+    engine_->set_draining(self_, true);
+  for (auto& [world, attempt] : attempts_) {
+    judge(world);
+    if (!attempt.dismiss_at && (is_closed_ || is_stopped_)) note_signal(world);
+    if (!attempt.dismiss_at || now < *attempt.dismiss_at || is_stopped_ || attempt.is_killed)
+      continue;
+    const WorldEntry& entry = engine_->directory().world(world);
+    if (!is_closed_) ranks_.dismiss(entry.first, entry.end);
+    if (now >= *attempt.dismiss_at + kTimeToSave) engine_->doom_attempt(world, {});
+  }
+  if (now < next_watch_) return;
+  next_watch_ = now + kWatchEvery;
+  watch_pauses();
+}
+
+// The time for which the whole job was suspended is no part of a rank's pause.
+void TeamAttempts::watch_pauses() {
+  const Directory& directory = engine_->directory();
+  const Time limit = directory.start().expel_after;
+  for (const RankProcesses::View& view : ranks_.views()) {
+    const bool is_paused = view.halt == Halt::kSignal || view.halt == Halt::kFrozen;
+    const auto found = attempts_.find(directory.world_of(view.rank));
+    if (!is_paused || view.halted_for < limit || found == attempts_.end() ||
+        found->second.is_killed)
+      continue;
+    engine_->doom_attempt(found->first,
+                          {.cause = AttemptCause::kStalled,
+                           .status = 128 + SIGKILL,
+                           .reason = formatted("rank {} on {} was paused for {} s (--expel-after)",
+                                               number_of(directory.world_rank_of(view.rank)),
+                                               machine_name(self_), to_seconds(limit))});
+  }
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,82 @@
+// Runs the attempts of a job's teams on one machine, and decides when one must be stopped.
+#pragma once
+
+#include "launch/machine/event_recorder.hpp"
+#include "launch/machine/later_ranks.hpp"
+#include "launch/machine/rank_processes.hpp"
+#include "launch/system/errands.hpp"
+#include "protocol/ensemble/scheduler.hpp"
+
+namespace tidelock::launch {
+
+class TeamAttempts final : public protocol::AttemptHost, protocol::ensemble::Scheduler::Host {
+ public:
+  // `first` are this machine's ranks of the first attempts. `terminated` is called when the
+  // engine's process has had SIGTERM.
+  TeamAttempts(std::shared_ptr<const LaterRanks> machine, MachineId self,
+               std::vector<RankSpec> first, RankProcesses& ranks, EventRecorder& events,
+               std::function<void()> terminated);
+
+  void start(engine::Engine& engine);
+  void tick();
+  // The agent has had SIGTERM. That is for this host alone, unless stop() follows.
+  void expect_close();
+  // The ranks here have had it too, or are about to.
+  void close();
+  // The whole job has had it.
+  void stop();
+
+  std::function<RankSpec()> specify_rank(Rank rank);
+  // Before the engine is told: one that exits with 0 on SIGTERM has not finished.
+  void rank_ended(Rank rank);
+
+ private:
+  struct Attempt {
+    ProcessMarks marks;
+    Time judge_at{};  // a SIGTERM until then may explain its last end
+    std::optional<Time> dismiss_at;
+    bool awaits_judgement = false;
+    bool is_killed = false;
+    bool is_struck = false;  // and so will start again
+  };
+
+  protocol::AttemptScheduler& scheduler() override { return scheduler_; }
+  bool has_check() const override { return false; }
+  void begin_attempt(WorldId world) override;
+  void end_attempt(WorldId world) override;
+  void run_step(WorldId world, protocol::AttemptStep step) override;
+  void warn_attempt(WorldId world, protocol::AttemptCause cause) override;
+  void kill_attempt(WorldId world, protocol::AttemptCause cause) override;
+  void team_started(WorldId world) override;
+  void team_ended(WorldId world, const protocol::AttemptResult& result) override;
+  void team_waits(std::uint32_t team) override;
+
+  protocol::ensemble::Date date() const override { return clock_.running() / 1ms; }
+  std::string machine_name(MachineId machine) const override;
+
+  ProcessMark mark_of_rank(Rank rank) const;
+  void judge(WorldId world);
+  void note_signal(WorldId world);
+  void watch_pauses();
+  void kill_strays();
+
+  const std::shared_ptr<const LaterRanks> machine_;
+  const MachineId self_;
+  RankProcesses& ranks_;
+  EventRecorder& events_;
+  const std::function<void()> terminated_;
+  engine::Engine* engine_ = nullptr;
+  RunningClock clock_{read_clock, 1s};
+  protocol::ensemble::Scheduler scheduler_;
+  Errands errands_;
+  std::optional<Signals> signals_;
+  std::map<Rank, RankSpec> first_;  // until they start
+  std::map<WorldId, Attempt> attempts_;
+  ProcessMarks strays_;  // of killed attempts, whose other processes are yet to be killed
+  std::optional<Time> drain_at_;
+  Time next_watch_{};
+  bool is_closed_ = false;
+  bool is_stopped_ = false;
+};
+
+}  // namespace tidelock::launch
