@@ -1,0 +1,71 @@
+// A team that meets every 10 ms, and does what the file cues/TEAM.ATTEMPT says, or else cues/all.
+#include <mpi-ext.h>
+
+#include <array>
+#include <csignal>
+#include <filesystem>
+#include <iostream>
+#include <sstream>
+#include <utility>
+
+#include "harness/program.hpp"
+using namespace test;
+
+namespace {
+
+int team = -1;
+int teams = -1;
+int attempt = -1;
+
+std::string next_cue() {
+  std::array<char, 64> text{};
+  if (me == 0) {
+    const std::string own = "cues/" + std::to_string(team) + "." + std::to_string(attempt);
+    std::ifstream(std::filesystem::exists(own) ? own : "cues/all").read(text.data(), text.size() - 1);
+  }
+  MPI_Bcast(text.data(), text.size(), MPI_CHAR, 0, MPI_COMM_WORLD);
+  MPI_Barrier(MPI_COMM_WORLD);
+  return text.data();
+}
+
+void say(const std::string& text) {
+  printf("team %d attempt %d rank %d %s\n", team, attempt, me, text.c_str());
+}
+
+void obey(const std::string& verb, int number) {
+  const bool is_last = me == ranks - 1;
+  if (verb == "abort" && is_last) MPI_Abort(MPI_COMM_WORLD, number);
+  if (verb == "exit" && is_last) std::exit(number);
+  if (verb == "raise" && is_last) CHECK_EQ(raise(number), 0);
+  if (verb == "err" && is_last) MPI_Send(nullptr, 0, MPI_INT, ranks, 0, MPI_COMM_WORLD);
+  if (verb == "evict" && me == 0) MPIX_Comm_evict(MPI_COMM_WORLD, number);
+  if (verb == "read") say("read '" + std::string(std::istreambuf_iterator(std::cin), {}) + "'");
+}
+
+void leave(int /*signal*/) { _exit(0); }
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  options["errors"] = "fatal";
+  join_job(argc, argv);
+  if (option("on_sigterm", "") == "exit") CHECK(std::signal(SIGTERM, leave) != SIG_ERR);
+  CHECK_MPI(MPIX_Team_info(&team, &teams, &attempt));
+  barrier();
+  say("of " + std::to_string(ranks) + " in " + std::to_string(teams) + " is process " +
+      std::to_string(getpid()) + " in group " + std::to_string(getpgrp()) + " on " + machine_name());
+  for (std::string last;; sleep_for(0.01)) {
+    const std::string cue = next_cue();
+    if (cue == std::exchange(last, cue)) continue;
+    std::string verb;
+    int number = 0;
+    std::istringstream(cue) >> verb >> number;
+    if (verb == "finish") {
+      MPI_Finalize();
+      say("finished");
+      return me == ranks - 1 ? number : 0;
+    }
+    obey(verb, number);
+    say("obeyed " + cue);
+  }
+}

@@ -1,0 +1,194 @@
+"""Which faults start a team again, where it then lies, and which end the job."""
+
+import re
+import signal
+import time
+
+import pytest
+
+from harness.faults import deliver
+from harness.process import eventually, state
+
+TWO_TEAMS = "-n 4 --team-size 2 --machines 2"
+SPREAD = "-n 8 --team-size 2 --team-span 2 --machines 5 --spare-machines 1"
+
+
+@pytest.mark.parametrize("errors", ["fatal", "return"])
+def test_a_killed_rank_restarts_only_its_team(teams, errors):
+    teams.start(TWO_TEAMS, teams.program, f"errors={errors}")
+    old = teams.places(1)
+    teams.kill(1)
+    assert teams.machines(1, 2) == [1, 1]
+    assert [state(place.pid) for place in old] == ["Z", "Z"]
+    teams.finish()
+    assert teams.attempts() == {0: 1, 1: 2}
+
+
+def test_an_evicted_rank_restarts_its_team(teams):
+    teams.start(TWO_TEAMS)
+    teams.cue("evict 1", 0)
+    teams.places(0, 2)
+    teams.finish()
+    assert teams.attempts() == {0: 2, 1: 1}
+
+
+@pytest.mark.parametrize("machine", [0, 3])
+def test_only_the_ranks_of_a_crashed_machine_move(teams, machine):
+    teams.start(SPREAD)
+    before = [teams.machines(team) for team in range(4)]
+    struck = [team for team in range(4) if machine in before[team]]
+    teams.crash(teams.places(struck[0])[machine % 2])
+    for team in struck:
+        assert teams.machines(team, 2) == [4 if each == machine else each for each in before[team]]
+    teams.finish()
+    assert teams.attempts() == {team: 2 if team in struck else 1 for team in range(4)}
+
+
+def test_a_team_that_lost_all_its_ranks_starts_again(teams):
+    teams.start("-n 4 --team-size 2 --machines 3 --spare-machines 1")
+    teams.crash(teams.places(0)[0])
+    assert teams.machines(0, 2) == [2, 2]
+    teams.finish()
+    assert teams.await_event("team_ended", team=0, attempt=1)["cause"] == "machine"
+
+
+def test_no_attempt_starts_until_a_silent_machine_of_the_last_is_expelled(teams):
+    teams.start(f"{SPREAD} --expel-after 5")
+    silent = teams.places(2)[1]
+    teams.signal_machine(silent, signal.SIGSTOP)
+    teams.kill(2, rank=0)
+    teams.kill(0)
+    assert teams.machines(0, 2) == [0, 1]
+    assert teams.machines(2, 2) == [2, 4]
+    expelled = teams.await_event("machine_expelled", host=silent.host)
+    assert expelled["time"] - 0.5 <= teams.await_event("team_started", team=2, attempt=2)["time"]
+    teams.places(3, 2)
+    teams.signal_machine(silent, signal.SIGCONT)
+    eventually(lambda: state(silent.pid) == "Z")
+    teams.finish()
+    assert teams.attempts() == {0: 2, 1: 1, 2: 2, 3: 2}
+
+
+def test_a_rank_that_stays_paused_counts_as_lost(teams):
+    teams.start(f"{TWO_TEAMS} --expel-after 5")
+    paused, began = teams.places(0)[1], time.monotonic()
+    assert not deliver(signal.SIGSTOP, [paused.pid])
+    teams.places(0, 2)
+    assert time.monotonic() - began >= 5
+    assert "was paused for 5 s (--expel-after)" in teams.finish().stderr
+    assert teams.attempts() == {0: 2, 1: 1}
+
+
+def test_a_suspended_job_loses_no_team(teams):
+    job = teams.start(f"{TWO_TEAMS} --expel-after 5")
+    pids = [place.pid for team in (0, 1) for place in teams.places(team)]
+    deliver(signal.SIGTSTP, [job.pid])
+    eventually(lambda: all(state(pid) == "T" for pid in [job.pid, *pids]))
+    time.sleep(6)
+    assert not deliver(signal.SIGCONT, [job.pid])
+    teams.finish()
+    assert teams.attempts() == {0: 1, 1: 1}
+
+
+@pytest.mark.parametrize(
+    ("cue", "status"),
+    [("abort 7", 7), ("abort 0", 1), ("exit 3", 3), ("finish 4", 4), ("raise 6", 134), ("err", 6)],
+)
+def test_a_failure_of_the_program_ends_the_job(teams, cue, status):
+    teams.start(TWO_TEAMS)
+    teams.places(0), teams.places(1)
+    teams.cue(cue, 1)
+    assert "team 1 failed: " in teams.end(status).stderr
+    assert len(teams.events("team_started")) == 2
+
+
+def test_an_abort_after_a_pause_ends_only_that_attempt(teams):
+    teams.start(TWO_TEAMS)
+    paused = teams.places(1)[0]
+    assert not deliver(signal.SIGSTOP, [paused.pid])
+    teams.await_event("rank_stopped", rank=2)
+    teams.cue("abort 7", 1)
+    assert not deliver(signal.SIGCONT, [paused.pid])
+    teams.places(1, 2)
+    teams.cue("abort 8", 1, 2)
+    teams.end(8)
+
+
+def test_an_abort_after_a_silence_ends_only_that_attempt(teams):
+    teams.start("-n 3 --team-size 3 --machines 3 --expel-after 60")
+    silent = teams.places(0)[1]
+    teams.signal_machine(silent, signal.SIGSTOP)
+    teams.await_event("machine_unreachable", host=silent.host)
+    teams.cue("abort 7", 0)
+    teams.signal_machine(silent, signal.SIGCONT)
+    teams.places(0, 2)
+    teams.finish()
+
+
+@pytest.mark.parametrize(("option", "limit"), [("", 5), ("--max-restarts 0", 0), ("--max-restarts 2", 2)])
+def test_a_team_that_is_killed_too_often_fails_the_job(teams, option, limit):
+    teams.start(f"{TWO_TEAMS} {option}")
+    teams.cue("finish", 0)
+    for attempt in range(1, limit + 2):
+        teams.kill(1, attempt)
+    assert f"team 1 was killed more than {limit} times in a row" in teams.end(137).stderr
+    assert teams.attempts()[1] == limit + 1
+
+
+def test_only_the_loss_of_its_own_machine_starts_a_teams_count_again(teams):
+    teams.start("-n 2 --team-size 1 --machines 4 --spare-machines 2 --max-restarts 1")
+    teams.kill(0, 1)
+    teams.crash(teams.places(0, 2)[0])
+    teams.kill(0, 3)
+    teams.crash(teams.places(1)[0])
+    teams.places(1, 2)
+    teams.kill(0, 4)
+    assert "team 0 was killed more than 1 time in a row" in teams.end(137).stderr
+
+
+def test_a_team_waits_for_the_slots_of_one_that_finishes(teams):
+    teams.start("-n 6 --team-size 2 --machines 3")
+    teams.crash(teams.places(1)[0])
+    teams.await_event("team_waiting", team=1)
+    teams.cue("finish", 2)
+    assert teams.machines(1, 2) == [2, 2]
+    assert "team 1 waits for free slots" in teams.finish().stderr
+
+
+def test_two_halves_of_teams_make_one(teams):
+    teams.start("-n 4 --team-size 2 --team-span 2 --machines 2")
+    teams.places(1)
+    teams.crash(teams.places(0)[1])
+    teams.await_event("team_waiting")
+    teams.finish()
+    assert teams.machines(0, 2) == teams.machines(1, 2) == [0, 0]
+
+
+def test_a_team_waits_for_a_machine_that_is_added(teams):
+    teams.start("-n 2 --team-size 2 --machines 2")
+    teams.crash(teams.places(0)[0])
+    teams.await_event("team_waiting", team=0)
+    teams.tool("add")
+    assert teams.machines(0, 2) == [2, 1]
+    teams.finish()
+
+
+def test_a_killed_attempt_takes_its_scripts_and_their_children_along(teams):
+    script = 'sleep 600 & echo "monitor $!"; "$0"; status=$?; kill $!; exit $status'
+    teams.start("-n 2 --team-size 2", "sh", "-c", script, teams.program)
+    teams.places(0)
+    monitors = [int(pid) for pid in re.findall(r"monitor (\d+)", teams.output)]
+    teams.tool("fail", "0")
+    teams.places(0, 2)
+    eventually(lambda: [state(pid) for pid in monitors] == ["Z", "Z"])
+    teams.finish()
+
+
+@pytest.mark.parametrize("on_sigterm", ["die", "exit"])
+def test_sigterm_to_all_processes_of_a_host_moves_its_teams(teams, on_sigterm):
+    teams.start(SPREAD, teams.program, f"on_sigterm={on_sigterm}")
+    teams.places(3)
+    deliver(signal.SIGTERM, [-teams.places(2)[1].group])
+    assert teams.machines(2, 2) == teams.machines(3, 2) == [2, 4]
+    teams.finish()
+    assert teams.attempts() == {0: 1, 1: 1, 2: 2, 3: 2}
