@@ -241,6 +241,18 @@ def restore(win: MPI.Win, name: str) -> int:
     return step.value
 
 
+def open_window(
+    name: str, size: int, disp_unit: int = 1, info: MPI.Info = MPI.INFO_NULL
+) -> MPI.Win:
+    """Opens the job's mirrored window of that name, and makes it or grows it if need be."""
+    handle = ctypes.c_ssize_t()
+    arguments = ctypes.c_ssize_t(size), _plain(disp_unit), ctypes.c_void_p(info.py2f())
+    _check(_library["MPIX_Win_open"](_name(name), *arguments, ctypes.byref(handle)))
+    win = MPI.Win.f2py(handle.value)
+    win.Set_errhandler(MPI.ERRORS_RETURN)  # as mpi4py does for the windows that it makes
+    return win
+
+
 def drop_checkpoint(name: str) -> None:
     """Frees the checkpoint of that name, if there is one."""
     _check(_library["MPIX_Checkpoint_drop"](_name(name)))

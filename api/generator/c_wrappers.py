@@ -107,8 +107,8 @@ def attempt(routine: Routine, large: bool, call: str) -> Iterator[str]:
     # These two count only in a rank that takes a failed one's place.
     if name.startswith("MPIX_") and name not in ("MPIX_Comm_spare", "MPIX_Comm_get_respawned"):
         yield "  port::note_failure_noticed();"
-    if name.startswith("MPIX_Win_"):
-        yield "  port::note_window_handler_set();"
+    if name.startswith("MPIX_Win_") and name != "MPIX_Win_open":
+        yield "  note_window_handler(owner);"
     for parameter in routine.parameters:
         yield from (f"  {check}" for check in pointer_check(routine, parameter))
     if "tells_form" in routine.marks:

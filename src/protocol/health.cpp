@@ -35,6 +35,7 @@ void Machine::health_changed(MachineId machine, const MachineHealth& health) {
     peers_[machine].health = health;
     stores_.set_slow(machine, static_cast<bool>(health.slowness));
     stores_.set_draining(machine, health.draining);
+    mirrors_.health_changed(turn_, machine, health);
     host_.health_changed(machine, health);
   });
 }

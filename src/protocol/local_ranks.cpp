@@ -60,6 +60,8 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
     case Kind::kCheckpointCall:
     case Kind::kCheckpointEnd:
       return stores_.call(turn, record);
+    case Kind::kMirrorCall:
+      return mirrors_.from_rank(turn, record);
     case Kind::kNoteSeries:
     case Kind::kResultPiece:
       return data_.kept_results().take(turn, record);
@@ -188,6 +190,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   if (ended.ended) return;
   data_.outboxes().close(turn_, rank);
   stores_.end_calls(turn_, rank);
+  mirrors_.rank_changed(turn_, rank, Condition::kFailed);
   run_errands();  // its last notes, which must not announce an end without its cause
   ended.ended = true;
   std::erase_if(followers_, [&](const auto& each) { return each.second == rank; });

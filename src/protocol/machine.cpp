@@ -170,6 +170,7 @@ void Machine::tick() {
   call_off_orphans();
   data_.tick(turn_);
   stores_.tick();
+  mirrors_.tick(turn_);
   tick_peers();
   tick_health();
   revocations_.tick(running());

@@ -13,6 +13,7 @@
 #include "protocol/attempt_host.hpp"
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/checkpoint_stores.hpp"
+#include "protocol/data/mirrored_windows.hpp"
 #include "protocol/health/monitor.hpp"
 #include "protocol/link/alibi.hpp"
 #include "protocol/link/panel.hpp"
@@ -25,7 +26,11 @@
 
 namespace tidelock::protocol {
 
-class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, Revocations::Host {
+class Machine : Membership::Host,
+                DataPath::Control,
+                CheckpointStores::Control,
+                MirroredWindows::Control,
+                Revocations::Host {
  public:
   class Host : public DataPath::Host, public CheckpointStores::Host {
    public:
@@ -333,6 +338,11 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void gossip(WorldId family, const wire::Revocation& revocation, bool is_urgent) override;
   void answer(Rank caller, const wire::RevokeContext& head) override;
 
+  // placements.cpp
+  void placements_wished(const std::vector<mirror::Placement>& placements) override;
+  void placed(const mirror::Placement& placement) override;
+  bool to_mirror(Turn& turn, const wire::Record& record) override;
+
   // health.cpp
   void health_changed(MachineId machine, const MachineHealth& health) override;
   void tick_health();
@@ -434,6 +444,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
 
   DataPath data_;
   CheckpointStores stores_{data_, host_, *this};
+  MirroredWindows mirrors_{data_, *this};
   Turn turn_;
   std::mutex membership_mutex_;  // also for advancing the clock
   Membership membership_;

@@ -19,7 +19,8 @@ void Machine::take_welcome(const Welcome& welcome) {
 void Machine::ask_to_join() { tell_membership(&Membership::ask_to_join); }
 
 void Machine::follow_drain() {
-  const bool is_idle = health(self_).draining && stores_.is_drained() && unannounced_.empty() &&
+  const bool is_idle = health(self_).draining && stores_.is_drained() &&
+                       mirrors_.is_drained(turn_) && unannounced_.empty() &&
                        std::ranges::all_of(worlds_.at(kFirstWorld).ranks, &LocalRank::ended);
   const std::lock_guard lock(membership_mutex_);
   membership_.set_retiring(is_idle);
@@ -41,6 +42,7 @@ void Machine::machine_added(MachineId machine, std::uint64_t token) {
 void Machine::machine_joined(MachineId machine) {
   post([=, this] {
     stores_.machine_changed(machine);
+    mirrors_.machine_joined(turn_);
     host_.machine_joined(machine);
   });
 }

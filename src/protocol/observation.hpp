@@ -29,6 +29,7 @@ struct LockEvent {
   std::uint64_t bytes = 0;       // in the report
   std::uint64_t unlocked = 0;    // the epoch, if it had let go and only its origin did not know
   std::uint64_t far_shared = 0;  // the epoch, if it held a shared lock from another machine
+  std::string mirrored;          // the window's name, if the job holds it
 };
 
 struct LockUser {
@@ -80,6 +81,9 @@ struct CheckpointEvent {
   bool left_unwritten = false;  // at the end of the job, which therefore fails
   OnDisk on_disk{};
   std::optional<SaveReport> save;
+  // Only of a mirrored window, which has 1 for `copies` while it lacks one. The host comes first.
+  std::optional<std::vector<MachineId>> holders;
+  bool is_placement = false;  // it tells only of those
 };
 
 // A checkpoint whose list this machine keeps. One machine does so for each.

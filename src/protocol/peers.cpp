@@ -9,6 +9,7 @@ void Machine::follow_machine(MachineId machine, MachineState state) {
   if (is_final(state)) data_.fences().fence_off_machine(turn_, machine);
   data_.set_state(machine, state);
   stores_.machine_changed(machine);
+  mirrors_.machine_changed(turn_, machine, state);
   standing_.machine_changed(machine, state);
   revocations_.machine_changed(machine);
   if (machine == self_) {

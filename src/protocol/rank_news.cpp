@@ -8,6 +8,8 @@ using wire::RankNews;
 void Machine::announce_pause(LocalRank& rank, bool paused) {
   if (paused == (rank.pauses % 2 == 1)) return;
   ++pauses_;
+  mirrors_.rank_changed(turn_, rank.rank,
+                        paused ? wire::Condition::kPaused : wire::Condition::kRunning);
   tell_membership(&Membership::announce_rank_news,
                   RankNews{RankNews::kPaused, rank.rank, ++rank.pauses});
 }

@@ -33,6 +33,7 @@ enum class Kind : std::uint32_t {
   kOver,
   kGeometry,
   kIntentNews,
+  kMirrorResult,
   kReport,
   // Engine to engine.
   kRevoke,
@@ -41,6 +42,7 @@ enum class Kind : std::uint32_t {
   kEnd,
   kRelayed,
   kCheckpointStore,
+  kMirrorNote,
   kVouch,
   kRevocationStep,
   kAmendment,  // a view that starts or ends worlds, encoded as a datagram
@@ -71,6 +73,7 @@ enum class Kind : std::uint32_t {
   kEvict,
   kCheckpointCall,
   kCheckpointEnd,
+  kMirrorCall,
   // Engine to its own rank.
   kDone,
   kRevoked,

@@ -143,6 +143,7 @@ def run_case(
     network=None,
     timeout=120,
     cut_off=False,
+    program=PROGRAM,
     **settings,
 ):
     """Passes only if every rank that should finish does. Cuts need `network`, which makes hosts.
@@ -152,11 +153,11 @@ def run_case(
     env = {"TIDELOCK_RUN_DIR": str(cues.folder)}  # so that `tidelock` finds this job and no other
     if settings.get("fault") in ("isolate", "cut"):
         net = network(ranks)
-        jobs = net.start(launcher, PROGRAM, *words, ranks=ranks, options=options, env=env)
+        jobs = net.start(launcher, program, *words, ranks=ranks, options=options, env=env)
     else:
         net = None
         shape = {"ranks": ranks, "machines": settings["machines"]}
-        jobs = [launcher.start(PROGRAM, *words, **shape, options=options, prefix=prefix, env=env)]
+        jobs = [launcher.start(program, *words, **shape, options=options, prefix=prefix, env=env)]
     deadline = time.monotonic() + timeout
     while any(job.running() for job in jobs) and time.monotonic() < deadline:
         serve(cues, jobs, net)

@@ -79,7 +79,7 @@ inline int set_hint(MPI_Win win, const char* key, const char* value) {
 class Window {
  public:
   // The flavours are allocate, malloc, alloc_mem, dynamic and shared; and untouched, which is
-  // allocated and not zeroed.
+  // allocated and not zeroed; and "mirrored NAME".
   explicit Window(MPI_Aint size = 4096, std::string flavour = option("window", "allocate"),
                   MPI_Comm comm = MPI_COMM_WORLD)
       : bytes(size), flavour_(std::move(flavour)) {
@@ -184,6 +184,8 @@ class Window {
   void create(MPI_Comm comm) {
     if (flavour_ == "allocate" || flavour_ == "untouched") {
       CHECK_MPI(MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, comm, &base, &win));
+    } else if (flavour_.starts_with("mirrored ")) {
+      CHECK_MPI(MPIX_Win_open(strchr(flavour_.c_str(), ' ') + 1, bytes, 1, MPI_INFO_NULL, &win));
     } else if (flavour_ == "shared") {
       CHECK_MPI(MPI_Win_allocate_shared(bytes, 1, MPI_INFO_NULL, comm, &base, &win));
     } else if (flavour_ == "alloc_mem") {

@@ -176,6 +176,7 @@ void EventRecorder::lock_event(const protocol::LockEvent& event) {
     entry["cause"] = name_of(event.cause);
   }
   if (event.kind == Kind::kReclaimed) entry["bytes"] = event.bytes;
+  if (!event.mirrored.empty()) entry.update({{"window", event.mirrored}, {"mirrored", true}});
   fresh_.push_back(std::move(entry));
 }
 
@@ -184,9 +185,11 @@ void EventRecorder::checkpoint_event(const protocol::CheckpointEvent& event) {
   Json entry = record(event.save ? (event.save->lacked_memory ? "checkpoint_put_off" : "save")
                       : !event.trouble.empty() ? "checkpoint_folder"
                       : event.left_unwritten   ? "checkpoint_unwritten"
+                      : event.is_placement     ? "window_placed"
                                                : kNames.at(event.copies),
                       self_);
   if (!event.name.empty()) entry.update({{"name", event.name}, {"step", event.step}});
+  if (event.holders) entry.update({{"mirrored", true}, {"holders", *event.holders}});
   if (entry["event"] == kNames[0]) entry["on_disk"] = name_of(event.on_disk);
   if (!event.trouble.empty()) entry["cause"] = event.trouble;
   if (event.save && !event.save->lacked_memory) {

@@ -27,6 +27,7 @@ struct Group {
   double longest_s = 0;
   std::uint64_t bytes = 0;
   std::size_t waiters = 0;
+  bool is_of_mirrors = false;  // whose names are in `checkpoints`
 };
 
 void add_once(Strings& names, const std::string& name) {
@@ -40,6 +41,8 @@ void add(Group& group, const Json& record) {
   if (record.contains("target")) group.targets.push_back(record["target"]);
   if (record.contains("team")) group.teams.push_back(record["team"]);
   if (record.contains("name")) add_once(group.checkpoints, to_text(record["name"]));
+  if (group.is_of_mirrors && record.contains("window"))
+    add_once(group.checkpoints, to_text(record["window"]));
   add_once(group.hosts, record.at("host"));
   for (const Json& host : record.value("hosts", Json::array())) add_once(group.hosts, host);
   add_once(group.observers, record.at("seen_by"));
@@ -88,10 +91,12 @@ std::string checkpoint_line(const Group& group) {
                                               "last save stays, and a later offer will be tried"
       : group.event == "checkpoint_unwritten" ? "not written to disk"
       : group.event == "checkpoint_lost"      ? describe_lost_checkpoint(group.cause)
-      : group.event == "checkpoint_at_risk"   ? "down to one copy"
-                                              : "on two machines again";
-  return formatted("checkpoint{} {}: {}", group.checkpoints.size() > 1 ? "s" : "",
-                   list_names(group.checkpoints), news);
+      : group.event == "checkpoint_at_risk"
+          ? (group.is_of_mirrors ? "a copy is lost" : "down to one copy")
+      : group.is_of_mirrors ? "on enough machines again"
+                            : "on two machines again";
+  return formatted("{}{} {}: {}", group.is_of_mirrors ? "mirrored window" : "checkpoint",
+                   group.checkpoints.size() > 1 ? "s" : "", list_names(group.checkpoints), news);
 }
 
 std::string team_line(const Group& group) {
@@ -125,7 +130,8 @@ std::string rank_line(const Group& group) {
   }
   if (group.event == "rank_resumed")
     return formatted("{} resumed after {:.0f} s", who, group.longest_s);
-  const std::string where = "at " + list_ranks(group.targets);
+  const std::string where =
+      "at " + (group.is_of_mirrors ? list_names(group.checkpoints) : list_ranks(group.targets));
   std::string why = group.cause;
   std::ranges::replace(why, '_', ' ');
   const std::string time = (group.count > 1 ? "up to " : "") + duration(group.longest_s);
@@ -152,14 +158,15 @@ std::string cause_of(const Json& record) {
 
 // News of a `machine` joins no line that comes before other news of it.
 Group& group_for(std::vector<Group>& groups, const std::string& event, const std::string& cause,
-                 const std::string& machine = "") {
+                 const std::string& machine = "", bool is_of_mirrors = false) {
   for (std::size_t i = groups.size(); i-- > 0;) {
     Group& group = groups[i];
-    if (group.event == event && group.cause == cause) return group;
+    if (group.event == event && group.cause == cause && group.is_of_mirrors == is_of_mirrors)
+      return group;
     const bool of_machines = event.starts_with("machine_") && group.event.starts_with("machine_");
     if (of_machines && std::ranges::find(group.hosts, machine) != group.hosts.end()) break;
   }
-  return groups.emplace_back(Group{event, cause});
+  return groups.emplace_back(Group{.event = event, .cause = cause, .is_of_mirrors = is_of_mirrors});
 }
 
 }  // namespace
@@ -173,7 +180,8 @@ std::string describe_lost_checkpoint(const std::string& on_disk) {
 Strings narrate(const std::vector<Json>& records) {
   std::vector<Group> groups;
   for (const Json& record : records) {
-    Group& group = group_for(groups, record.at("event"), cause_of(record), record.at("host"));
+    Group& group = group_for(groups, record.at("event"), cause_of(record), record.at("host"),
+                             record.value("mirrored", false));
     if (group.count == 0) group.time = record.at("time");
     add(group, record);
   }

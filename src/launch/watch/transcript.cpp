@@ -38,7 +38,7 @@ void Transcript::add_record(const Json& record) {
     latest = event;
   }
   write(record);
-  if (event == "save") return;
+  if (event == "save" || event == "window_placed") return;
   if (event == "rank_aborted") return;  // the abort that counts is told with the outcome
   const bool is_team_news = event == "team_started" ? record.at("attempt") != 1
                             : event == "team_ended"

@@ -25,6 +25,7 @@ class WindowCall final : public JointCall {
 
  private:
   void prepare() override {
+    window_.refuse_if_mirrored();
     if (window_.flavor != MPI_WIN_FLAVOR_ALLOCATE && window_.flavor != MPI_WIN_FLAVOR_CREATE) {
       throw Error(MPI_ERR_RMA_FLAVOR, "the window is not from MPI_Win_allocate or MPI_Win_create");
     }

@@ -109,9 +109,13 @@ void ErrhandlerSlot::set(MPI_Comm owner, MPI_Errhandler handler) {
   if (owner == MPI_COMM_SELF) self_handler_set = true;
 }
 
-void ErrhandlerSlot::set(MPI_Win /*owner*/, MPI_Errhandler handler) {
+void note_window_handler(MPI_Win win) {
+  if (is_mirrored_window == nullptr || !is_mirrored_window(win)) port::note_window_handler_set();
+}
+
+void ErrhandlerSlot::set(MPI_Win owner, MPI_Errhandler handler) {
   handler_ = choose(handler, &Errhandler::on_win);
-  if (!handler_->fatal()) port::note_window_handler_set();
+  if (!handler_->fatal()) note_window_handler(owner);
 }
 
 void ErrhandlerSlot::set(MPI_File /*owner*/, MPI_Errhandler handler) {

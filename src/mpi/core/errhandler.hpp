@@ -32,6 +32,11 @@ HandlerCall raise(MPI_Win win, const Error& error);
 // MPI_COMM_WORLD if the program has set only that one, as programs older than MPI 4.0 do.
 HandlerCall raise_unattached(const Error& error);
 
+// The program is ready for errors on that window, so no window waits out pauses and silences any
+// more. A mirrored one never does, and says nothing of the others.
+void note_window_handler(MPI_Win win);
+inline bool (*is_mirrored_window)(MPI_Win win) = nullptr;  // once there is one
+
 struct Errhandler;
 
 // The handler of one object. It starts as MPI_ERRORS_ARE_FATAL; copy it to inherit.

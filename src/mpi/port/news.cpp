@@ -8,6 +8,7 @@
 #include "mpi/port/early_copies.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/revoked.hpp"
+#include "wire/mirror.hpp"
 #include "wire/rma.hpp"
 
 namespace tidelock::mpi::port {
@@ -96,6 +97,8 @@ bool has_news() {
 
 PeerState peer_state_of(Rank rank) {
   if (heard.machines.empty() && heard.failed_machines.size() == 0) return {};
+  if (wire::is_mirror(rank))
+    return {heard.lost_majority ? wire::Reach::kCutOff : wire::Reach::kLive};
   const MachineId machine = machine_of(rank);
   if (heard.failed_machines.contains(machine)) return {wire::Reach::kFailed};
   const auto found = heard.machines.find(machine);
@@ -111,7 +114,7 @@ bool dead(Rank rank) { return failed(rank) || heard.dying.contains(rank); }
 std::vector<Rank> dying_ranks() {
   std::vector<Rank> ranks;
   for (const auto& [rank, is_lost] : heard.dying) {
-    if (!failed(rank)) ranks.push_back(rank);
+    if (!failed(rank) && !wire::is_mirror(rank)) ranks.push_back(rank);
   }
   return ranks;
 }

@@ -26,6 +26,8 @@ Rank ranks_in_world = 0;
 
 const RankEntry& entry_of(Rank rank) {
   if (rank >= table.size()) [[unlikely]] {
+    static const RankEntry kOfMirroredWindow{.place = {kMostMachines}};
+    if (rank >= kMostRanks) return kOfMirroredWindow;
     map_new_entries();
   }
   return table[rank];

@@ -26,7 +26,7 @@ class Waiting {
   // For the answer of a window's target.
   explicit Waiting(Rank target) : is_labelled_(true) {
     idleness.use = Use::kAnswer;
-    idleness.awaited = target;
+    idleness.awaited = target < kMostRanks ? target : kNobody;  // a mirrored window
   }
   ~Waiting() {
     if (is_labelled_) idleness.use = Use::kOtherWait, idleness.awaited = kNobody;

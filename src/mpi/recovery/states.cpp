@@ -46,6 +46,7 @@ void Comm_rank_state(MPI_Comm comm, int rank, int* state) {
 }
 
 void Win_await(MPI_Win win, MPI_Count* events) {
+  rma::windows.get(win).refuse_if_mirrored();
   const CommPtr comm = rma::windows.get(win).comm;
   port::await_grants();
   port::poll();

@@ -104,6 +104,7 @@ using namespace mpi::rma;  // NOLINT(google-build-using-namespace)
 
 void Win_fence(int assert, MPI_Win win) try {
   Window& window = windows.get(win);
+  window.refuse_if_mirrored();
   check_assertions(assert,
                    MPI_MODE_NOSTORE | MPI_MODE_NOPUT | MPI_MODE_NOPRECEDE | MPI_MODE_NOSUCCEED);
   check_no_access(window);
@@ -119,6 +120,7 @@ void Win_fence(int assert, MPI_Win win) try {
 
 void Win_post(MPI_Group group, int assert, MPI_Win win) {
   Window& window = windows.get(win);
+  window.refuse_if_mirrored();
   check_assertions(assert, MPI_MODE_NOCHECK | MPI_MODE_NOSTORE | MPI_MODE_NOPUT);
   const mpi::GroupPtr origins = subgroup(window, group);
   if (window.exposure) throw Error(MPI_ERR_RMA_SYNC, "the window is already posted");
@@ -132,6 +134,7 @@ void Win_post(MPI_Group group, int assert, MPI_Win win) {
 // A target that fails before it posts shows at the first operation there, or at the completion.
 void Win_start(MPI_Group group, int assert, MPI_Win win) try {
   Window& window = windows.get(win);
+  window.refuse_if_mirrored();
   check_assertions(assert, MPI_MODE_NOCHECK);
   const mpi::GroupPtr targets = subgroup(window, group);
   check_no_access(window);

@@ -75,7 +75,12 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
 [[gnu::noinline]] std::int64_t locate_exactly(const Window& window, Access& access,
                                               MPI_Aint displacement, ByteSpan span) {
   const Extremes& all = window.extremes;
-  if (!access.geometry) {
+  if (window.mirror && (!access.geometry ||
+                        !offset_within(access.geometry->size, window.unit, displacement, span))) {
+    // Another rank may have made it larger.
+    access.geometry = wire::Geometry{0, ask_geometry(access, access.mode()).size, window.unit};
+    access.check();
+  } else if (!access.geometry) {
     const bool uniform = all.least_size == all.most_size && all.least_unit == all.most_unit;
     access.geometry = uniform ? wire::Geometry{0, all.least_size, all.least_unit}
                               : ask_geometry(access, access.mode());
@@ -92,8 +97,8 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
                                            MPI_Win win, MPI_Request* request) {
   port::python::Owner owner;
   Window& window = windows.get(win);
-  if (wire::reads(transfer.action) && window.owner && rank != MPI_PROC_NULL && transfer.bytes > 0 &&
-      transfer.result.address != MPI_BOTTOM) {
+  if (wire::reads(transfer.action) && (window.owner || window.mirror) && rank != MPI_PROC_NULL &&
+      transfer.bytes > 0 && transfer.result.address != MPI_BOTTOM) {
     owner = port::python::owner_of_fetch(transfer.result.address);
   }
   RequestPtr watcher;

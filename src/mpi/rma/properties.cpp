@@ -66,7 +66,7 @@ void Win_shared_query(MPI_Win win, int rank, MPI_Aint* size, MPI_Aint* disp_unit
   };
   if (!window.block || window.flavor != MPI_WIN_FLAVOR_SHARED) {
     // Stores to another rank's memory could not be fenced, so only one's own is on offer.
-    const bool own = window.comm->rank() == (rank == MPI_PROC_NULL ? 0 : rank);
+    const bool own = !window.mirror && window.comm->rank() == (rank == MPI_PROC_NULL ? 0 : rank);
     return own ? give(window.base, window.size, window.unit) : give(nullptr, 0, window.unit);
   }
   const auto first_used = std::ranges::find_if(window.segments, &Segment::size);

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "mpi/port/news.hpp"
+#include "mpi/rma/mirrored.hpp"
 
 namespace tidelock::mpi::rma {
 namespace {
@@ -27,7 +28,7 @@ void take_report(Question& question, Bytes body) {
   const wire::Report head = wire::take<wire::Report>(body).value();
   question.answered = head.report == 0;
   if (question.answered) return;
-  if (head.has_failed != 0) port::note_dead(head.origin);
+  if (head.has_failed != 0 && port::is_in_family(head.origin)) port::note_dead(head.origin);
   if (question.reports.empty() || question.reports.back().id != head.report) {
     question.reports.push_back(
         {head.report, head.origin, static_cast<int>(head.cause), head.is_spoiled != 0});
@@ -38,6 +39,8 @@ void take_report(Question& question, Bytes body) {
 class Replies final : public port::WindowListener {
   void on_reply(const wire::Record& record) override {
     const wire::Kind kind = record.header.kind;
+    if (kind == wire::Kind::kMirrorResult)
+      return take_mirror_result(record.as<wire::MirrorResult>().value());
     if (kind != wire::Kind::kGeometry && kind != wire::Kind::kReport) return Access::route(record);
     const auto question = std::ranges::find(questions, record.as<std::uint64_t>(), &Question::id);
     if (question == questions.end()) return;
@@ -91,8 +94,8 @@ void listen() {
   port::set_window_listener(replies);
 }
 
-wire::Geometry ask_geometry(Access& access, wire::Mode mode) {
-  return ask(access, mode, wire::Topic::kGeometry).geometry;
+wire::Geometry ask_geometry(Access& access, wire::Mode mode, std::int64_t least_size) {
+  return ask(access, mode, wire::Topic::kGeometry, least_size).geometry;
 }
 
 void seek_gate(Access& access, bool direct, void* own_base) {

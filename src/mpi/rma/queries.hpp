@@ -9,7 +9,7 @@ namespace tidelock::mpi::rma {
 void listen();
 
 // These wait for the answer, and throw if the target cannot give one.
-wire::Geometry ask_geometry(Access& access, wire::Mode mode);
+wire::Geometry ask_geometry(Access& access, wire::Mode mode, std::int64_t least_size = 0);
 std::vector<CountedReport> ask_reports(Access& access);
 
 // Has the target, which is this rank, look for plain stores into what reports have of one region.

@@ -36,7 +36,9 @@ void Win_reclaim_count(MPI_Win win, int target, int* count) {
 void Win_reclaim_info(MPI_Win win, int target, int index, int* origin, int* cause,
                       MPI_Count* nranges) {
   const CountedReport& report = counted_report(win, target, index);
-  *origin = windows.get(win).comm->group->rank_of(report.origin);
+  const Window& window = windows.get(win);
+  *origin =
+      window.mirror ? static_cast<int>(report.origin) : window.comm->group->rank_of(report.origin);
   *cause = report.cause;
   *nranges = report.ranges.size();
 }
@@ -84,6 +86,9 @@ void Win_get_failed(MPI_Win win, MPI_Group* failedgrp) {
   *failedgrp = mpi::new_handle(mpi::Group::of(window.failed()));
 }
 
-void Win_revoke(MPI_Win win) { mpi::revoke_and_wait(*windows.get(win).comm); }
+void Win_revoke(MPI_Win win) {
+  windows.get(win).refuse_if_mirrored();
+  mpi::revoke_and_wait(*windows.get(win).comm);
+}
 
 }  // namespace tidelock::api

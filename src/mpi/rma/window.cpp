@@ -23,9 +23,10 @@ Access& Window::look_up(int target) {
   if (target < 0 || target >= comm->size()) {
     throw Error(MPI_ERR_RANK, "rank {} is outside the window's group of {}", target, comm->size());
   }
-  Access& access =
-      accesses.try_emplace(target, comm->context, target, comm->group->job_rank(target))
-          .first->second;
+  Access& access = accesses
+                       .try_emplace(target, comm->context, target,
+                                    mirror.value_or(comm->group->job_rank(target)))
+                       .first->second;
   access.set_outside_news(!has_no_outside_news);
   recent[target % recent.size()] = &access;
   return access;

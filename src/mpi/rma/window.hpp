@@ -71,12 +71,19 @@ struct Window {
   }
   // Whether this rank can reach the target's memory by loads and stores.
   bool is_direct(int target) const {
-    return target == comm->rank() || flavor == MPI_WIN_FLAVOR_SHARED;
+    return (target == comm->rank() && !mirror) || flavor == MPI_WIN_FLAVOR_SHARED;
+  }
+
+  // For the calls that need a rank's memory, or the window's other users.
+  void refuse_if_mirrored() const {
+    if (mirror)
+      throw Error(MPI_ERR_RMA_FLAVOR, "a mirrored window takes only passive-target calls");
   }
 
   CommPtr comm;  // a private duplicate, whose context names the window
   MPI_Win handle = MPI_WIN_NULL;
   int flavor = 0;
+  std::optional<Rank> mirror;  // the one target of a window that the job holds
   int model = MPI_WIN_UNIFIED;
   port::python::Owner owner;  // null unless mpi4py has made the window
   void* base = nullptr;

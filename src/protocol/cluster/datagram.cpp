@@ -28,8 +28,11 @@ void fields(auto& io, Is<Admission> auto& s) {
   io(s.token, s.entry.name, s.entry.domain, s.entry.slots, s.entry.address.port);
   for (auto& byte : s.entry.address.ip.bytes) io(byte);
 }
+void fields(auto& io, Is<mirror::Placement> auto& s) {
+  io(s.name, s.version, s.fate, s.use, s.holders);
+}
 void fields(auto& io, Is<WorldChanges> auto& s) {
-  io(s.starts, s.ends, s.admissions, s.joins, s.retirements);
+  io(s.starts, s.ends, s.admissions, s.joins, s.retirements, s.placements);
 }
 void fields(auto& io, Is<RankRun> auto& s) { io(s.first, s.count); }
 void fields(auto& io, Is<WorldOrder> auto& s) { io(s.asker, s.like, s.commands); }
@@ -351,6 +354,12 @@ void WorldChanges::merge(const WorldChanges& other) {
     bytes += more;
     list.push_back(change);
   };
+  for (const mirror::Placement& each : other.placements) {
+    const auto is_rival = [&](const auto& own) {
+      return own.name == each.name && own.version == each.version;
+    };
+    if (std::ranges::none_of(placements, is_rival)) add(placements, each);
+  }
   for (const WorldStart& start : other.starts) {
     if (!has_start(start.token)) add(starts, start);
   }

@@ -10,6 +10,7 @@
 
 #include "base/directory.hpp"
 #include "protocol/attempt.hpp"
+#include "protocol/mirror/placement.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::protocol::cluster {
@@ -69,10 +70,13 @@ struct WorldChanges {
   std::vector<Admission> admissions;  // they get the next ids, in this order
   std::vector<MachineId> joins;       // machines that were added earlier, and now get their votes
   std::vector<MachineId> retirements;
+  std::vector<mirror::Placement> placements;
 
   bool empty() const { return ends.empty() && !are_urgent(); }
   // Only one machine wishes for these, so it does not leave the ballot to others.
-  bool are_urgent() const { return extend_job() || !joins.empty() || !retirements.empty(); }
+  bool are_urgent() const {
+    return extend_job() || !joins.empty() || !retirements.empty() || !placements.empty();
+  }
   bool extend_job() const { return !starts.empty() || !admissions.empty(); }
   bool has_start(std::uint64_t token) const;
   // Adds those that are not here yet, until they fill a packet. The rest wait for the next view.

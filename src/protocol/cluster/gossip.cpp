@@ -173,7 +173,8 @@ void Gossip::spread_vote() {
   flood({.ballot = ballot});
   const MachineId proposer = Views::proposer(ballot);
   const bool frees_slots = !ballot.changes.ends.empty() && ballot.changes.ends[0].attempt;
-  if ((!ballot.changes.starts.empty() || frees_slots) && proposer != self_ &&
+  const bool is_awaited = !ballot.changes.starts.empty() || !ballot.changes.placements.empty();
+  if ((is_awaited || frees_slots) && proposer != self_ &&
       std::ranges::count(overlay_.links(), proposer) == 0) {
     send(proposer, {.ballot = ballot});
   }

@@ -42,6 +42,12 @@ struct Membership::Parts {
       if (machine >= directory.machines() || !directory.has_joined(machine)) continue;
       calls.emplace_back([=, this] { host.machine_joined(machine); });
     }
+    for (const mirror::Placement& decided : view.changes.placements) {
+      std::erase_if(gossip.wishes().placements, [&](const mirror::Placement& wish) {
+        return wish.name == decided.name && wish.version <= decided.version;
+      });
+      calls.emplace_back([=, this] { host.placed(decided); });
+    }
     later.enter(view);
   }
 
@@ -483,6 +489,12 @@ void Membership::close_slots(Time now) {
   if (parts_->termination.is_running()) {
     parts_->gossip.learn({NewsItem::Kind::kClosed, parts_->self}, now);
   }
+  parts_->settle(now);
+}
+
+void Membership::wish_placements(const std::vector<mirror::Placement>& placements, Time now) {
+  parts_->gossip.wishes().placements = placements;
+  if (!placements.empty() && is_running()) parts_->gossip.propose(now);
   parts_->settle(now);
 }
 

@@ -10,6 +10,7 @@
 #include "base/directory.hpp"
 #include "protocol/attempt.hpp"
 #include "protocol/health/machine_health.hpp"
+#include "protocol/mirror/placement.hpp"
 #include "wire/control.hpp"
 #include "wire/revocation.hpp"
 
@@ -140,6 +141,8 @@ class Membership {
     virtual void dismiss_world(WorldId /*world*/) {}
     // One of this machine's ranks is to be killed. It may have ended already.
     virtual void rank_evicted(Rank /*rank*/) {}
+    // Every machine is told of the same ones, in the same order, after amendment_made().
+    virtual void placed(const mirror::Placement& /*placement*/) {}
 
     // Or has teams. Every later world is then an attempt. An ensemble does not end by itself.
     virtual bool is_ensemble() const { return false; }
@@ -258,6 +261,8 @@ class Membership {
   void stop_teams(Time now);
   // No request will choose this machine any more.
   void close_slots(Time now);
+  // These replace this machine's earlier wishes, though a ballot may still have one of those.
+  void wish_placements(const std::vector<mirror::Placement>& placements, Time now);
 
   // Asks for a machine to be added. Unless the job ends first, that happens or is refused. A
   // refusal for want of a majority is not final. If no welcome can be delivered, call

@@ -38,6 +38,8 @@ class Control {
  public:
   // A record for the engine itself. Returns false if no rank may send it.
   virtual bool from_rank(Turn& turn, const wire::Record& record) = 0;
+  // The same for a record whose destination is beyond the ranks: see wire/mirror.hpp.
+  virtual bool to_mirror(Turn& /*turn*/, const wire::Record& /*record*/) { return false; }
   // What another machine has sent with Links::tell_engine().
   virtual void from_engine(MachineId /*from*/, const wire::Record& /*record*/) {}
   virtual void lock_event(const LockEvent& event) = 0;

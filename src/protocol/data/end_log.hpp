@@ -45,6 +45,7 @@ class EndLog {
   // `is_gossiped` says whether this machine has had the news of a rank's or machine's End.
   void count_round(const std::function<bool(const wire::End&)>& is_gossiped);
   std::size_t kept();
+  std::size_t logged() const { return logged_.load(); }  // ever
 
   // Takes in the directory's first `total` ranks.
   void add_ranks(std::size_t total);

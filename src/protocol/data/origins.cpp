@@ -1,5 +1,7 @@
 #include "protocol/data/origins.hpp"
 
+#include "wire/mirror.hpp"
+
 namespace tidelock::protocol::data {
 
 using wire::Kind;
@@ -94,6 +96,10 @@ void Origins::take_revoke(Turn& turn, const wire::Record& request) {
   const auto done =
       wire::header_for<wire::RevokeDone>(request.header.destination, request.header.source);
   // The target must hear of the cut before another thread can drain a Confirm from beyond it.
+  if (wire::is_mirror(done.destination)) {
+    context_.control.to_mirror(turn, {done, wire::bytes_of(wire::RevokeDone{revoke->epoch})});
+    return;
+  }
   if (context_.is_local(done.destination)) {
     end_revocation(turn, done, revoke->epoch);
     return ranks_.leave(turn);

@@ -130,7 +130,7 @@ void Outboxes::send_set_aside(Turn& turn, LocalRank& sender, Reach reach,
 
 // Acts on a record that takes no link. Returns false if no rank may send it.
 bool Outboxes::pass(Turn& turn, const wire::Record& record) {
-  if (!ends_.is_rank(record.header.destination)) return false;
+  if (!ends_.is_rank(record.header.destination)) return context_.control.to_mirror(turn, record);
   turn.follows_copies = record.header.kind == Kind::kTakenMessage;
   if (turn.follows_copies) return true;
   if (!is_for_rank(record.header.kind)) {

@@ -9,6 +9,10 @@
 #include "base/invariant.hpp"
 #include "wire/rma.hpp"
 
+namespace tidelock {
+class Archive;
+}  // namespace tidelock
+
 namespace tidelock::protocol {
 
 using BatchId = std::uint64_t;  // never 0, never used twice, and below 2^62
@@ -68,6 +72,7 @@ class Batches {
 
   std::size_t size() const { return slots_.size() - free_.size(); }
   bool empty() const { return size() == 0; }
+  void archive(Archive& io);
 
  private:
   static constexpr std::uint64_t kSlots = 1 << 22;

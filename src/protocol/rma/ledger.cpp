@@ -203,13 +203,16 @@ void Ledger::sweep(Effort& allowance) {
   if (has_litter()) tiles_.discard(allowance);
 }
 
-Report& Ledger::add_report(Rank origin, Cause cause, BatchId first) {
-  const auto forget = [this](const Report* report) {
-    release(report->first, kEveryTicket);
-    delete report;
+Report& Ledger::keep(const Report& report) {
+  const auto forget = [this](const Report* kept) {
+    release(kept->first, kEveryTicket);
+    delete kept;
   };
-  Report& report =
-      *reports_.emplace_back(new Report{++report_ids_, {origin, cause}, first}, forget);
+  return *reports_.emplace_back(new Report(report), forget);
+}
+
+Report& Ledger::add_report(Rank origin, Cause cause, BatchId first) {
+  Report& report = keep({++report_ids_, {origin, cause}, first});
   for (BatchId id = first; id != 0; id = batches_[id].next) {
     batches_[id].report = report.id;
     report.is_spoiled |= batches_[id].is_spoiled;

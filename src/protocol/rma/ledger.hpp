@@ -93,6 +93,8 @@ class Ledger {
   bool has_litter() const { return folded_batches_ == 0 && !tiles_.empty(); }
   void sweep(Effort& allowance);
 
+  void archive(Archive& io);  // see handover.cpp
+
  private:
   struct Entry {
     Run run;  // its blocks ascend and do not touch; it has none if a later entry repeats it
@@ -106,6 +108,7 @@ class Ledger {
   BatchId release(BatchId first, wire::Ticket before);
   void trim();
   void drop_oldest();
+  Report& keep(const Report& report);
   Report& add_report(Rank origin, Cause cause, BatchId first);
   std::uint64_t logged() const { return removed_ + log_.size(); }
 

@@ -92,6 +92,7 @@ class Server {
 
   void retry();
   void tick();
+  bool wants_tick() const { return !watched_.empty() || !deferred_.empty(); }  // for its targets
 
   // Between two calls of work(), all other calls together spend about one slice on long jobs:
   // releasing parked epochs, ending those of the lost, and answering with reports. The rest waits,
@@ -101,6 +102,9 @@ class Server {
 
   // Adds to the snapshot.
   void describe(Snapshot& snapshot);
+  // Writes a target's epochs and reports, or reads them into one that has just been exposed.
+  // Three machines run a mirrored window's server, so equal calls must have equal effects.
+  void archive(Archive& io, Rank rank, ContextId window);
 
  private:
   using Key = std::pair<Rank, std::uint64_t>;  // of a target by window, and of an epoch by id
@@ -258,6 +262,9 @@ class Server {
   void tell_aliases(const Epoch& user, Time by) {
     if (user.target->is_aliased) host_.aliases().note_use(user.target, user.source, by);
   }
+
+  // handover.cpp
+  void archive_epoch(Archive& io, Target& target, Epoch* epoch);
 
   // slices.cpp
   void schedule(Target& target);

@@ -40,6 +40,7 @@ class Tile {
   // Gives `out` the report's ranges, with `base` added to their offsets.
   Effort read(wire::ReportId report, const Batches& batches, std::int64_t base,
               RangePacker& out) const;
+  void archive(Archive& io);
 
  private:
   // Tidying is paid for by the marks, or by the blocks, that have been added since the last time.

@@ -31,6 +31,7 @@ class Tiles {
   }
 
   bool empty() const { return groups_.empty(); }
+  void archive(Archive& io);
 
  private:
   static constexpr std::int64_t kGroupTiles = 64;

@@ -1,0 +1,153 @@
+#include "protocol/data/mirrored_windows.hpp"
+
+#include "protocol/mirror/mirrors.hpp"
+
+namespace tidelock::protocol {
+
+using mirror::Mirrors;
+using wire::Kind;
+
+struct MirroredWindows::Parts final : mirror::Host {
+  Parts(DataPath& its_data, Control& its_control) : data(its_data), control(its_control) {}
+
+  // All notes to one machine take one link, which keeps their order.
+  std::byte* send(MachineId other, const wire::Header& header) override {
+    return data.links().append(*turn, {other, 0}, header);
+  }
+  std::byte* deliver(const wire::Header& header) override {
+    return data.router().send(*turn, header);
+  }
+  void wish(const std::vector<mirror::Placement>& placements) override {
+    control.placements_wished(placements);
+  }
+  std::uint64_t failures() override {
+    turn->stop_writing();
+    data.ends().look_for_deaths();
+    return data.ends().logged();
+  }
+  bool has_failed(Rank rank) override {
+    return data.ends().is_rank(rank) && data.ends().is_fenced(rank);
+  }
+  bool is_dying(Rank rank) override { return context.host.outbox(rank).is_dying(); }
+  void lock_event(const LockEvent& event) override { context.control.lock_event(event); }
+  void checkpoint_event(const CheckpointEvent& event) override { control.checkpoint_event(event); }
+
+  template <class Action>
+  void locked(Turn& callers, Action action) {
+    data.ranks().leave(callers);
+    const std::lock_guard lock(mutex);
+    turn = &callers;
+    turn->now = context.clock.now();
+    now = std::max(now, turn->now.running);
+    if (has_news) {
+      std::unique_lock news_lock(news_mutex);
+      has_news = false;
+      const std::vector<mirror::Placement> placements = std::exchange(news, {});
+      news_lock.unlock();
+      for (const mirror::Placement& each : placements) mirrors.placed(each);
+    }
+    action();
+    turn->stop_writing();
+  }
+
+  // The flush comes as the turn ends, so all that the turn brings shares its notes.
+  template <class Action>
+  void enter(Turn& callers, Action action) {
+    locked(callers, [&] {
+      action();
+      if (!mirrors.needs_flush() || std::exchange(flusher, turn) == turn) return;
+      wire::start_record(turn->loopback.extend(wire::record_bytes(0)), {0, Kind::kMirrorNote});
+    });
+  }
+
+  void flush(Turn& callers) {
+    locked(callers, [&] {
+      flusher = nullptr;
+      mirrors.flush();
+    });
+  }
+
+  DataPath& data;
+  const data::Context& context = data.context();
+  Control& control;
+
+  Mutex mutex;
+  Turn* turn = nullptr;
+  const Turn* flusher = nullptr;  // a turn that will
+  Time now{};
+  Mirrors mirrors{context.directory, context.self, *this, now};
+
+  Mutex news_mutex;
+  std::vector<mirror::Placement> news;
+  std::atomic<bool> has_news = false;
+};
+
+MirroredWindows::MirroredWindows(DataPath& data, Control& control)
+    : parts_(std::make_unique<Parts>(data, control)) {
+  data.handlers().for_engine.add(Kind::kMirrorNote, [this](Turn& turn, const data::SharedLink& from,
+                                                           const wire::Record& note) {
+    parts_->enter(turn, [&] { parts_->mirrors.receive(from.id.peer, note); });
+  });
+  data.handlers().for_rank.add(Kind::kMirrorNote,
+                               [this](Turn& turn, const wire::Record&) { parts_->flush(turn); });
+}
+
+MirroredWindows::~MirroredWindows() = default;
+
+void MirroredWindows::placed(const mirror::Placement& placement) {
+  const std::lock_guard lock(parts_->news_mutex);
+  parts_->news.push_back(placement);
+  parts_->has_news = true;
+}
+
+bool MirroredWindows::from_rank(Turn& turn, const wire::Record& record) {
+  Mirrors& mirrors = parts_->mirrors;
+  bool is_sound = false;
+  turn.served_at = turn.now.real;
+  parts_->enter(turn, [&] {
+    is_sound =
+        record.header.kind == Kind::kMirrorCall ? mirrors.call(record) : mirrors.request(record);
+  });
+  return is_sound;
+}
+
+void MirroredWindows::follow_placements(Turn& turn) {
+  parts_->enter(turn, [] {});
+}
+
+void MirroredWindows::rank_changed(Turn& turn, Rank rank, wire::Condition condition) {
+  bool is_user = false;
+  parts_->enter(turn, [&] { is_user = parts_->mirrors.is_user(rank); });
+  if (!is_user) return;
+  parts_->data.outboxes().drain(turn, rank, data::Reach::kEverything);
+  parts_->enter(turn, [&] { parts_->mirrors.user_changed(rank, condition); });
+}
+
+void MirroredWindows::machine_changed(Turn& turn, MachineId machine, MachineState state) {
+  parts_->enter(turn, [&] { parts_->mirrors.machine_changed(machine, state); });
+}
+
+void MirroredWindows::health_changed(Turn& turn, MachineId machine, const MachineHealth& health) {
+  parts_->enter(turn, [&] { parts_->mirrors.health_changed(machine, health); });
+}
+
+void MirroredWindows::machine_joined(Turn& turn) {
+  parts_->enter(turn, [&] { parts_->mirrors.machine_joined(); });
+}
+
+void MirroredWindows::tick(Turn& turn) {
+  parts_->enter(turn, [&] { parts_->mirrors.tick(); });
+}
+
+bool MirroredWindows::is_drained(Turn& turn) {
+  bool is_drained = false;
+  parts_->enter(turn, [&] { is_drained = parts_->mirrors.is_drained(); });
+  return is_drained;
+}
+
+void MirroredWindows::for_each_served(Turn& turn, wire::MirrorUse use,
+                                      const std::function<void(std::string_view, Bytes)>& visit) {
+  parts_->enter(turn, [&] { parts_->mirrors.for_each_served(use, visit); });
+}
+
+}  // namespace tidelock::protocol

@@ -1,0 +1,49 @@
+// Runs a machine's mirrored windows under one mutex, which has the place of a server's in the order
+// of locks. The data path knows them only as a handler of their records.
+#pragma once
+
+#include "protocol/data/data_path.hpp"
+#include "protocol/mirror/placement.hpp"
+#include "wire/mirror.hpp"
+
+namespace tidelock::protocol {
+
+class MirroredWindows {
+ public:
+  // Any thread may call these.
+  class Control {
+   public:
+    virtual void checkpoint_event(const CheckpointEvent& event) = 0;
+    virtual void placements_wished(const std::vector<mirror::Placement>& placements) = 0;
+
+   protected:
+    ~Control() = default;
+  };
+
+  MirroredWindows(DataPath& data, Control& control);
+  ~MirroredWindows();
+
+  // Any thread may call this, and it never waits. It counts before any later record is taken.
+  void placed(const mirror::Placement& placement);
+  // A rank's call, or its record for a window. Returns false if no rank may send it.
+  bool from_rank(Turn& turn, const wire::Record& record);
+
+  // The rest is for the control plane.
+  void follow_placements(Turn& turn);  // even if no record comes
+  void rank_changed(Turn& turn, Rank rank, wire::Condition condition);
+  void machine_changed(Turn& turn, MachineId machine, MachineState state);
+  void health_changed(Turn& turn, MachineId machine, const MachineHealth& health);
+  void machine_joined(Turn& turn);
+  void tick(Turn& turn);
+  bool is_drained(Turn& turn);
+  // The bytes of each window of that use of which this machine is the host. They may hold writes
+  // that are not yet saved.
+  void for_each_served(Turn& turn, wire::MirrorUse use,
+                       const std::function<void(std::string_view name, Bytes bytes)>& visit);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidelock::protocol

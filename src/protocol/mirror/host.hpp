@@ -1,0 +1,33 @@
+// What the mirrored windows of one machine need from its engine.
+#pragma once
+
+#include "protocol/mirror/notes.hpp"
+#include "protocol/observation.hpp"
+#include "wire/rma.hpp"
+
+namespace tidelock::protocol::mirror {
+
+class Host {
+ public:
+  // These two give space for a record's body, which is valid until the next call. The host takes a
+  // Revoke in the rank's place, and answers as the rank's next request.
+  virtual std::byte* send(MachineId other, const wire::Header& header) = 0;
+  virtual std::byte* deliver(const wire::Header& to_local_rank) = 0;
+  // These replace its earlier wishes. The job decides on them in a view.
+  virtual void wish(const std::vector<Placement>& placements) = 0;
+
+  // Rises whenever has_failed() may have become true of a rank.
+  virtual std::uint64_t failures() = 0;
+  // True of any failure that the sender of a note had heard of, before that note is received.
+  virtual bool has_failed(Rank rank) = 0;
+  // Of a local rank that has not ended.
+  virtual bool is_dying(Rank rank) = 0;
+
+  virtual void lock_event(const LockEvent& event) = 0;
+  virtual void checkpoint_event(const CheckpointEvent& event) = 0;
+
+ protected:
+  ~Host() = default;
+};
+
+}  // namespace tidelock::protocol::mirror

@@ -1,0 +1,170 @@
+// The names, and the way of records. moves.cpp has what follows from a placement, and leads to one.
+#include "protocol/mirror/mirrors.hpp"
+
+namespace tidelock::protocol::mirror {
+
+using wire::MirrorOutcome;
+
+Mirrors::Mirrors(const Directory& directory, MachineId self, Host& host, const Time& now)
+    : directory_(directory),
+      self_(self),
+      host_(host),
+      around_{host, *this, machines_, now, [this](Rank rank) {
+                return host_.has_failed(rank) || (is_user(rank) && host_.is_dying(rank));
+              }} {}
+
+Mirrors::Window* Mirrors::find(std::string_view name) {
+  const auto found = by_name_.find(name);
+  return found == by_name_.end() ? nullptr : &windows_[found->second];
+}
+
+Mirrors::Window* Mirrors::find(Rank target) {
+  const Id id = target - wire::kFirstMirror;
+  return id < windows_.size() ? &windows_[id] : nullptr;
+}
+
+void Mirrors::mark(Window& window) {
+  if (!std::exchange(window.is_due, true)) due_.push_back(window.id);
+}
+
+std::byte* Mirrors::space_for(MachineId to, const wire::Header& header) {
+  if (to != self_) return host_.send(to, header);
+  return wire::start_record(own_notes_.extend(wire::record_bytes(header.body_bytes)), header);
+}
+
+bool Mirrors::call(const wire::Record& record) {
+  const auto asked = record.as<wire::MirrorCall>();
+  if (!asked || !asked->is_sound()) return false;
+  Call call{record.header.source, *asked};
+  used_by_.try_emplace(call.rank);
+  if (serve(call)) return true;
+  calls_.push_back(call);
+  have_wishes_changed_ = true;
+  return true;
+}
+
+// Returns false if the call must wait for a placement.
+bool Mirrors::serve(Call& call) {
+  Window* window = find(call.asked.name.text());
+  const bool exists = window != nullptr && window->placement.fate != Placement::Fate::kDropped;
+  if (call.asked.task == wire::MirrorTask::kDrop) {
+    if (exists && call.dropped.value_or(window->id) == window->id) {
+      call.dropped = window->id;
+      return false;
+    }
+    answer(call, call.dropped ? MirrorOutcome::kDone : MirrorOutcome::kMissing);
+    return true;
+  }
+  if (!exists && call.asked.task == wire::MirrorTask::kOpen) return false;
+  if (!exists || !window->is_held() || window->placement.use != number_of(call.asked.use)) {
+    answer(call, !exists             ? MirrorOutcome::kMissing
+                 : window->is_held() ? MirrorOutcome::kOtherUse
+                                     : MirrorOutcome::kLost);
+    return true;
+  }
+  if (!window->sender) {
+    window->sender = std::make_unique<Sender>(host_, static_cast<Post&>(*this), window->id);
+    window->sender->follow(window->placement.holders.front(), window->reign);
+    in_use_.insert(window->id);
+    review(*window);
+  }
+  window->sender->users.insert(call.rank);
+  used_by_[call.rank].insert(window->id);
+  answer(call, MirrorOutcome::kDone, window->sender->target());
+  return true;
+}
+
+void Mirrors::answer(const Call& call, MirrorOutcome outcome, Rank target) {
+  wire::put(host_.deliver(wire::header_for<wire::MirrorResult>(call.rank, call.rank)),
+            wire::MirrorResult{call.asked.call, outcome, target});
+}
+
+bool Mirrors::request(const wire::Record& record) {
+  Window* window = find(record.header.destination);
+  if (window == nullptr) return false;
+  if (!window->is_held() || is_out_) return true;  // the rank is being told
+  mark(*window);
+  return window->sender && window->sender->take(record);
+}
+
+void Mirrors::user_changed(Rank rank, wire::Condition condition) {
+  const auto used = used_by_.find(rank);
+  if (used == used_by_.end()) return;
+  const bool has_ended = condition == wire::Condition::kFailed;
+  for (const Id id : used->second) {
+    Window& window = windows_[id];
+    if (!window.sender) continue;
+    window.sender->say_of(rank, wire::OriginState{condition});
+    if (has_ended) window.sender->users.erase(rank);
+    mark(window);
+  }
+  if (!has_ended) return;
+  used_by_.erase(used);
+  have_wishes_changed_ |= std::erase_if(calls_, [&](const Call& c) { return c.rank == rank; }) > 0;
+}
+
+void Mirrors::receive(MachineId from, const wire::Record& note) {
+  if (note.header.source >= windows_.size() || is_out_) return;
+  Window& window = windows_[note.header.source];
+  if (!window.is_held() || note.as<Reign>() != window.reign) return;
+  const Note kind{note.header.destination};
+  mark(window);
+  if (kind == Note::kAnswers) {
+    if (window.sender) window.sender->receive(note.body);
+  } else if (kind == Note::kRequests) {
+    if (window.copy && window.copy->sequencer) window.copy->sequencer->receive(from, note.body);
+  } else if (kind == Note::kDismissal) {
+    if (!window.is_held_by(self_)) drop_copy(window);
+  } else {
+    const auto piece = kind == Note::kPiece ? note.as<Piece>() : std::nullopt;
+    if (!window.copy && piece && piece->offset == 0) make_copy(window);
+    if (!window.copy) return;
+    window.copy->replica.receive(from, kind, note.body);
+    if (kind == Note::kHeld && !window.is_held_by(from) && !wishes_.contains(window.id))
+      review(window);
+  }
+}
+
+void Mirrors::tick() {
+  if (is_out_) return;
+  for (const Id id : in_use_) {
+    Window& window = windows_[id];
+    if (window.sender && window.sender->tick()) mark(window);
+    if (!window.copy || !window.copy->sequencer) continue;
+    window.copy->sequencer->tick();
+    if (!window.copy->replica.recruits().empty()) review(window);
+    mark(window);
+  }
+}
+
+void Mirrors::flush() {
+  if (std::exchange(is_review_due_, false) && !is_out_) {
+    for (Window& window : windows_) review(window);
+    have_wishes_changed_ = true;
+  }
+  if (is_out_) due_.clear();
+  while (!due_.empty()) {
+    for (const Id id : std::exchange(due_, {})) {
+      Window& window = windows_[id];
+      window.is_due = false;
+      if (window.sender) window.sender->flush();
+      if (!window.copy) continue;
+      window.copy->sequencer ? window.copy->sequencer->flush() : window.copy->replica.flush(false);
+    }
+    const Buffer notes = std::exchange(own_notes_, {});
+    for (Bytes rest = notes.view(); const auto note = wire::take_record(rest);)
+      receive(self_, note);
+  }
+  if (std::exchange(have_wishes_changed_, false)) send_wishes();
+}
+
+void Mirrors::for_each_served(wire::MirrorUse use,
+                              const std::function<void(std::string_view, Bytes)>& visit) const {
+  for (const Id id : in_use_) {
+    const Window& window = windows_[id];
+    if (window.copy && window.copy->sequencer && window.placement.use == number_of(use))
+      visit(window.placement.name, window.copy->state.bytes());
+  }
+}
+
+}  // namespace tidelock::protocol::mirror

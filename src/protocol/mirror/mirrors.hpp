@@ -1,0 +1,108 @@
+// The mirrored windows of a job, as one machine has them: it knows where each is, sends its ranks'
+// requests there, and holds copies of some. No I/O. docs/mirror-design.md has the whole picture.
+#pragma once
+
+#include "protocol/mirror/sender.hpp"
+#include "protocol/mirror/sequencer.hpp"
+#include "wire/mirror.hpp"
+
+namespace tidelock::protocol::mirror {
+
+class Mirrors final : Post {
+ public:
+  // `now` is the running time, which the host keeps current.
+  Mirrors(const Directory& directory, MachineId self, Host& host, const Time& now);
+
+  // Each that a view has, in order.
+  void placed(const Placement& placement);
+  void machine_changed(MachineId machine, MachineState state);
+  void health_changed(MachineId machine, const MachineHealth& health);
+  void machine_joined() { is_review_due_ = true; }
+
+  // These two return false if no rank may send the record.
+  bool call(const wire::Record& record);
+  bool request(const wire::Record& record);
+  bool is_user(Rank rank) const { return used_by_.contains(rank); }
+  // Follows all that the rank has published.
+  void user_changed(Rank rank, wire::Condition condition);
+
+  void receive(MachineId from, const wire::Record& note);
+  void tick();
+  // Sends what the other calls have led to. It must soon follow them.
+  void flush();
+  bool needs_flush() const { return !due_.empty() || is_review_due_ || have_wishes_changed_; }
+
+  void for_each_served(wire::MirrorUse use,
+                       const std::function<void(std::string_view, Bytes)>& visit) const;
+  // No copy here is needed any more, or none can be moved.
+  bool is_drained() const;
+
+ private:
+  struct Copy {
+    Copy(Post& post, Id id, MachineId self, Time hold_limit)
+        : state(wire::kFirstMirror + id, hold_limit), replica(state, post, id, self) {}
+
+    WindowState state;
+    Replica replica;
+    std::optional<Sequencer> sequencer;
+  };
+
+  struct Window {
+    bool is_held() const { return placement.fate == Placement::Fate::kHeld; }
+    bool is_held_by(MachineId id) const { return std::ranges::count(placement.holders, id) > 0; }
+
+    Id id = 0;
+    Placement placement;
+    Reign reign = 0;
+    bool is_at_risk = false;  // it has lost a copy, which is yet to be made again
+    bool is_due = false;      // for a flush
+    std::unique_ptr<Sender> sender;
+    std::unique_ptr<Copy> copy;
+  };
+
+  struct Call {
+    Rank rank = 0;
+    wire::MirrorCall asked;
+    std::optional<Id> dropped;  // the window that it found
+  };
+
+  std::byte* space_for(MachineId to, const wire::Header& header) override;
+
+  Window* find(std::string_view name);
+  Window* find(Rank target);
+  void mark(Window& window);
+  void follow(Window& window, const Placement& next);
+  void end(Window& window);
+  void make_copy(Window& window);
+  void drop_copy(Window& window);
+  // Tells of its placement, or else as CheckpointEvent does of copies.
+  void announce(const Window& window, std::optional<int> copies = {});
+
+  bool serve(Call& call);
+  void answer(const Call& call, wire::MirrorOutcome outcome, Rank target = 0);
+  void review(Window& window);
+  std::optional<Choice::Machines> review_as_host(Window& window);
+  void send_wishes();
+
+  const Directory& directory_;
+  const MachineId self_;
+  Host& host_;
+  Choice machines_{directory_};
+  const Sequencer::Surroundings around_;
+  bool is_out_ = false;  // of the job, or of its majority, for good
+
+  std::deque<Window> windows_;
+  std::map<std::string, Id, std::less<>> by_name_;  // the latest
+  std::set<Id> in_use_;                             // with a sender or a copy
+  std::map<Rank, std::set<Id>> used_by_;
+  std::vector<Call> calls_;
+
+  std::vector<Id> due_;
+  Buffer own_notes_;
+  bool is_review_due_ = false;      // of all windows
+  std::map<Id, Placement> wishes_;  // other than those of calls
+  bool have_wishes_changed_ = false;
+  std::vector<Placement> wished_;
+};
+
+}  // namespace tidelock::protocol::mirror

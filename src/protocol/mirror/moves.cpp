@@ -1,0 +1,180 @@
+// How a window's copies move. Its host asks for each new placement, or else the first holder that
+// lives. They act on a mere silence, since a mistake costs only a copy.
+#include "protocol/mirror/mirrors.hpp"
+
+namespace tidelock::protocol::mirror {
+
+using Fate = Placement::Fate;
+
+void Mirrors::machine_changed(MachineId machine, MachineState state) {
+  machines_.set_state(machine, state);
+  is_out_ |= state == MachineState::kCutOff || (machine == self_ && is_final(state));
+  is_review_due_ = true;
+}
+
+void Mirrors::health_changed(MachineId machine, const MachineHealth& health) {
+  is_review_due_ |= machines_.is_draining(machine) != health.draining;
+  machines_.set_health(machine, health);
+}
+
+// What counts must not depend on anything that only some machines know.
+void Mirrors::placed(const Placement& placement) {
+  Window* window = find(placement.name);
+  if (placement.version != (window != nullptr ? window->placement.version : 0) + 1) return;
+  if (window == nullptr || window->placement.fate == Fate::kDropped) {
+    const auto id = static_cast<Id>(windows_.size());
+    window = &windows_.emplace_back(Window{id});
+    by_name_[placement.name] = id;
+  }
+  follow(*window, placement);
+  review(*window);
+  std::erase_if(calls_, [this](Call& call) { return serve(call); });
+  have_wishes_changed_ = true;
+}
+
+void Mirrors::follow(Window& window, const Placement& next) {
+  const bool was_holder = window.is_held_by(self_);
+  const Placement old = std::exchange(window.placement, next);
+  if (!window.is_held()) return end(window);
+  const bool is_new_reign = old.holders.empty() || old.holders.front() != next.holders.front();
+  if (is_new_reign) window.reign = next.version;
+  if (window.sender) window.sender->follow(next.holders.front(), window.reign);
+  mark(window);
+  if (next.holders.front() == self_) announce(window);
+
+  const auto is_lost = [&](MachineId id) {
+    return !machines_.is_live(id) && machines_.state(id) != MachineState::kRetired;
+  };
+  if (std::ranges::any_of(old.holders, is_lost) && !std::exchange(window.is_at_risk, true) &&
+      next.holders.front() == self_) {
+    announce(window, 1);
+  }
+  if (next.holders.front() != self_ && next.holders.size() == Choice::kCopies &&
+      std::ranges::none_of(next.holders, is_lost)) {
+    window.is_at_risk = false;
+  }
+
+  if (!window.is_held_by(self_) && (was_holder || is_new_reign)) return drop_copy(window);
+  if (old.holders.empty()) make_copy(window);
+  if (!window.copy) return;
+  Copy& copy = *window.copy;
+  if (is_new_reign) copy.sequencer.reset();
+  copy.replica.follow(next, window.reign);
+  if (is_new_reign && copy.replica.is_host()) {
+    copy.sequencer.emplace(around_, copy.replica, copy.state, window.id, window.reign, next.name);
+  }
+}
+
+void Mirrors::end(Window& window) {
+  if (const std::unique_ptr<Sender> sender = std::move(window.sender)) {
+    for (const Rank user : sender->users) {
+      wire::put(host_.deliver(wire::header_for<wire::RankLost>(user, user)),
+                wire::RankLost{sender->target()});
+    }
+  }
+  drop_copy(window);
+  if (window.placement.fate == Fate::kLost && machines_.is_lowest_live(self_)) announce(window, 0);
+}
+
+void Mirrors::make_copy(Window& window) {
+  window.copy = std::make_unique<Copy>(static_cast<Post&>(*this), window.id, self_,
+                                       directory_.start().hold_limit);
+  window.copy->replica.follow(window.placement, window.reign);
+  in_use_.insert(window.id);
+}
+
+void Mirrors::drop_copy(Window& window) {
+  window.copy.reset();
+  if (!window.sender) in_use_.erase(window.id);
+}
+
+void Mirrors::announce(const Window& window, std::optional<int> copies) {
+  host_.checkpoint_event({.name = window.placement.name,
+                          .copies = copies.value_or(0),
+                          .holders = window.placement.holders,
+                          .is_placement = !copies});
+}
+
+void Mirrors::review(Window& window) {
+  have_wishes_changed_ |= wishes_.erase(window.id) > 0;
+  if (!window.is_held() || is_out_) return;
+  const Placement& now = window.placement;
+  const auto is_gone = [&](MachineId id) { return is_final(machines_.state(id)); };
+  std::optional<Choice::Machines> next;
+  if (now.holders.front() == self_) {
+    next = review_as_host(window);
+  } else if (window.is_held_by(self_)) {
+    Choice::Machines live = now.holders;
+    std::erase_if(live, [&](MachineId id) { return id != self_ && !machines_.is_live(id); });
+    if (live.front() == self_) next = machines_.next_holders(now, live);
+  } else if (std::ranges::all_of(now.holders, is_gone) &&
+             (window.sender || machines_.is_lowest_live(self_))) {
+    next.emplace();  // unless a placement that has yet to come here says otherwise
+  }
+  if (!next) return;
+  const Fate fate = next->empty() ? Fate::kLost : Fate::kHeld;
+  wishes_[window.id] = {now.name, now.version + 1, fate, now.use, *next};
+  have_wishes_changed_ = true;
+}
+
+// Returns the holders that it wishes for, if it needs a new placement.
+std::optional<Choice::Machines> Mirrors::review_as_host(Window& window) {
+  const Placement& now = window.placement;
+  Replica& replica = window.copy->replica;
+  window.copy->sequencer->follow_machines();
+  replica.allow_commits(machines_.are_enough(now.holders));
+  mark(window);
+
+  Choice::Machines present = now.holders;
+  std::ranges::copy(replica.recruits(), std::back_inserter(present));
+  const Choice::Machines best = machines_.best(now.name, present);
+  replica.recruit(best);
+  Choice::Machines ready = now.holders;
+  std::ranges::copy_if(replica.recruits(), std::back_inserter(ready),
+                       [&](MachineId id) { return replica.has_caught_up(id); });
+  std::erase_if(ready, [&](MachineId id) { return id != self_ && !machines_.is_live(id); });
+
+  const Choice::Machines next = machines_.next_holders(now, ready);
+  for (const MachineId machine : next) {
+    if (!window.is_held_by(machine)) replica.name(machine);
+  }
+  const bool is_same = next.front() == self_ && std::ranges::is_permutation(next, now.holders);
+  if (!is_same || replica.has_named_any()) return next;
+  if (next.size() >= 2 && std::ranges::is_permutation(next, best) &&
+      std::exchange(window.is_at_risk, false)) {
+    announce(window, 2);
+  }
+  return std::nullopt;
+}
+
+void Mirrors::send_wishes() {
+  std::map<std::string, Placement> by_name;
+  for (const auto& [id, wish] : wishes_) by_name[wish.name] = wish;
+  for (const Call& call : calls_) {
+    const std::string name(call.asked.name.text());
+    const Window* window = find(name);
+    const Version next = (window != nullptr ? window->placement.version : 0) + 1;
+    if (call.dropped) {
+      by_name[name] = {name, next, Fate::kDropped};
+    } else if (!by_name.contains(name)) {
+      const Choice::Machines holders = machines_.best(name, {});
+      const auto use = static_cast<std::uint8_t>(call.asked.use);
+      if (!holders.empty()) by_name[name] = {name, next, Fate::kHeld, use, holders};
+    }
+  }
+  std::vector<Placement> all;
+  for (auto& [name, wish] : by_name) all.push_back(std::move(wish));
+  if (all != wished_) host_.wish(wished_ = std::move(all));
+}
+
+bool Mirrors::is_drained() const {
+  return std::ranges::all_of(in_use_, [this](Id id) {
+    const Window& window = windows_[id];
+    if (!window.is_held_by(self_)) return true;
+    const Placement& now = window.placement;
+    return now.holders.front() != self_ &&
+           std::ranges::is_permutation(machines_.best(now.name, now.holders), now.holders);
+  });
+}
+
+}  // namespace tidelock::protocol::mirror

@@ -1,0 +1,101 @@
+// What machines tell each other about one replicated thing. Notes between two machines arrive once
+// and in order, behind the placements that their sender knew of, until the two have parted.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/mirror/placement.hpp"
+#include "protocol/now.hpp"
+#include "wire/record.hpp"
+
+namespace tidelock::protocol::mirror {
+
+using Id = std::uint32_t;        // of the thing, in the order in which the job made them
+using Index = std::uint64_t;     // of a batch in its log, from 1
+using Position = std::uint64_t;  // in a Stream
+// The time of one host, by the version of the placement that began it. Each note starts with its
+// sender's, and counts only in that one.
+using Reign = Version;
+
+// A record's source is the Id, and its destination one of these.
+enum class Note : std::uint32_t { kAppend, kPiece, kHeld, kDismissal, kRequests, kAnswers };
+
+// No record of a rank's is longer, so that a batch can hold any.
+inline constexpr std::size_t kLongestBody = wire::kMaxBodyBytes - 256;
+inline constexpr std::size_t kLongestTail = wire::record_bytes(kLongestBody);
+
+// From the host, followed by the entries of one batch.
+struct Append {
+  static constexpr Note kNote = Note::kAppend;
+  Reign reign = 0;
+  std::uint64_t stint = 0;  // the host's number for its present dealings with the receiver
+  Index index = 0;
+  Reign made_in = 0;
+  Reign last_made_in = 0;  // of the batch before
+  Index committed = 0;
+};
+
+// From the host, followed by part of a snapshot.
+struct Piece {
+  static constexpr Note kNote = Note::kPiece;
+  Reign reign = 0;
+  std::uint64_t stint = 0;
+  Index index = 0;  // of its last batch, which is of this reign
+  std::uint64_t offset = 0;
+  std::uint64_t total = 0;
+};
+
+// The answer to those two.
+struct Held {
+  static constexpr Note kNote = Note::kHeld;
+  Reign reign = 0;
+  std::uint64_t stint = 0;
+  Index through = 0;
+  std::uint64_t of_snapshot = 0;  // bytes
+  std::uint64_t needs_snapshot = 0;
+};
+
+// The receiver is not to become a holder after all.
+struct Dismissal {
+  static constexpr Note kNote = Note::kDismissal;
+  Reign reign = 0;
+};
+
+// To a window's host, followed by records of the sender's ranks.
+struct Requests {
+  static constexpr Note kNote = Note::kRequests;
+  Reign reign = 0;
+  Position position = 0;
+  Position heard = 0;    // of the answers
+  Time echo = kLongAgo;  // the latest stamp
+};
+
+// From a window's host, followed by records for the receiver's ranks. All that they rest on is
+// committed.
+struct Answers {
+  static constexpr Note kNote = Note::kAnswers;
+  Reign reign = 0;
+  Position position = 0;
+  Position taken = 0;  // of the requests
+  Time stamp{};
+  std::uint64_t wants_echo = 0;
+};
+
+class Post {
+ public:
+  // Space for the body of a record to a machine, which may be this one. It is valid until the next
+  // call.
+  virtual std::byte* space_for(MachineId to, const wire::Header& header) = 0;
+
+  template <wire::Plain Body>
+  void send(MachineId to, Id id, const Body& body, Bytes tail = {}) {
+    const wire::Header header{static_cast<std::uint32_t>(sizeof body + tail.size()),
+                              wire::Kind::kMirrorNote, id, number_of(Body::kNote)};
+    std::ranges::copy(tail, wire::put(space_for(to, header), body));
+  }
+
+ protected:
+  ~Post() = default;
+};
+
+}  // namespace tidelock::protocol::mirror

@@ -1,0 +1,27 @@
+// Which machines hold a named, replicated thing. The job decides each change in a view, so every
+// machine knows every name, and has the same series of placements for it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tidelock::protocol::mirror {
+
+using Version = std::uint64_t;  // counts up from 1 for each name
+
+struct Placement {
+  enum class Fate : std::uint8_t { kHeld, kLost, kDropped };
+
+  bool operator==(const Placement&) const = default;
+
+  std::string name;
+  Version version = 0;  // it counts only if this follows that of the name's last placement
+  Fate fate{};
+  std::uint8_t use = 0;  // what it is, in the numbers of those who use it
+  // Each has all that was ever committed. The first is the host.
+  std::vector<MachineId> holders;
+};
+
+}  // namespace tidelock::protocol::mirror

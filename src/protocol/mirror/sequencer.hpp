@@ -1,0 +1,82 @@
+// The host of a mirrored window, for one reign. It puts requests, failures and the time into the
+// log, and lets each answer go once the batch that led to it is committed.
+#pragma once
+
+#include "protocol/mirror/choice.hpp"
+#include "protocol/mirror/host.hpp"
+#include "protocol/mirror/window_state.hpp"
+
+namespace tidelock::protocol::mirror {
+
+class Sequencer final : WindowState::Listener {
+ public:
+  struct Surroundings {
+    Host& host;
+    Post& post;
+    const Choice& machines;
+    const Time& now;  // the running time
+    // Also true of a local rank that is dying.
+    std::function<bool(Rank)> has_failed;
+  };
+
+  Sequencer(const Surroundings& around, Replica& replica, WindowState& state, Id id, Reign reign,
+            std::string name);
+  ~Sequencer() { state_.listener = nullptr; }
+  Sequencer(const Sequencer&) = delete;
+  Sequencer& operator=(const Sequencer&) = delete;
+
+  void receive(MachineId from, Bytes body);
+  void follow_machines();
+  void tick();
+  void flush();
+
+ private:
+  // What one machine may be told, and has been.
+  struct Outlet {
+    Position answers = 0;
+    Position taken = 0;
+    Position answers_sent = 0;
+    Position taken_sent = 0;
+    Time asked_at = kLongAgo;  // for an echo
+    bool wants_echo = false;
+    bool is_changed = false;  // by the entry that is being applied
+  };
+
+  // The same, once a batch is committed.
+  struct Mark {
+    Index batch;
+    MachineId machine;
+    Position answers;
+    Position taken;
+  };
+
+  void session_changed(MachineId machine, bool has_answers) override;
+  void ask_for_echo(MachineId machine, Time needed) override;
+  void lock_event(const LockEvent& event) override;
+
+  void append(Entry entry, Bytes records = {});
+  void fence(Rank rank, MachineId machine);
+  void follow_failures();
+  void send(MachineId to);
+
+  const Surroundings& around_;
+  Replica& replica_;
+  WindowState& state_;
+  const Id id_;
+  const Reign reign_;
+  const std::string name_;
+
+  Time appended_at_;  // the running time
+  std::optional<std::uint64_t> failures_;
+  std::set<Rank> awaited_;  // that are fenced, for their last records
+  std::map<MachineId, Outlet> outlets_;
+  std::vector<MachineId> changed_;
+  std::deque<Mark> marks_;
+  Index last_ = 0;           // the batch of the last entry
+  Index awaited_batch_ = 0;  // the last that somebody waits for
+  bool has_answers_ = false;
+  std::set<MachineId> due_;
+  std::set<MachineId> owed_;  // only word of what was taken, which can wait for a tick
+};
+
+}  // namespace tidelock::protocol::mirror

@@ -1,0 +1,19 @@
+// How a machine joins its mirrored windows to the views that place them.
+#include "protocol/machine.hpp"
+
+namespace tidelock::protocol {
+
+void Machine::placements_wished(const std::vector<mirror::Placement>& placements) {
+  post([=, this] { tell_membership(&Membership::wish_placements, placements); });
+}
+
+void Machine::placed(const mirror::Placement& placement) {
+  mirrors_.placed(placement);
+  post([this] { mirrors_.follow_placements(turn_); });
+}
+
+bool Machine::to_mirror(Turn& turn, const wire::Record& record) {
+  return mirrors_.from_rank(turn, record);
+}
+
+}  // namespace tidelock::protocol

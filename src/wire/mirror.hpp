@@ -1,0 +1,50 @@
+// How a rank reaches a mirrored window. It asks its engine for the name, and gets a number that no
+// rank has. It then sends the records of ordinary epochs there. A Query for the geometry makes the
+// window as large as its `address`, and a RankLost with that number says that the window is gone.
+#pragma once
+
+#include "wire/checkpoint.hpp"
+
+namespace tidelock::wire {
+
+inline constexpr std::int64_t kLargestMirror = 64 << 20;
+inline constexpr Rank kFirstMirror = kMostRanks;
+
+constexpr bool is_mirror(Rank target) { return target >= kFirstMirror; }
+
+enum class MirrorTask : std::uint32_t {
+  kOpen,
+  kFind,  // opens it, unless it would have to be made
+  kDrop,
+};
+
+enum class MirrorUse : std::uint32_t { kPlain, kQueue };
+
+struct MirrorCall {
+  static constexpr Kind kKind = Kind::kMirrorCall;
+  std::uint64_t call = 0;  // numbered by the rank
+  MirrorTask task{};
+  MirrorUse use{};
+  CheckpointName name;
+
+  bool is_sound() const {
+    return task <= MirrorTask::kDrop && use <= MirrorUse::kQueue && name.bytes.front() != 0 &&
+           name.bytes.back() == 0;
+  }
+};
+
+enum class MirrorOutcome : std::uint32_t {
+  kDone,
+  kMissing,  // no mirrored window has the name
+  kLost,
+  kOtherUse,
+};
+
+struct MirrorResult {
+  static constexpr Kind kKind = Kind::kMirrorResult;
+  std::uint64_t call = 0;
+  MirrorOutcome outcome{};
+  Rank target = 0;  // that was opened
+};
+
+}  // namespace tidelock::wire

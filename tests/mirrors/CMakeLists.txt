@@ -1,0 +1,2 @@
+sources_in(sources .)
+add_mpi_test_program(mirrors cases ${sources} ../contract/stage.cpp)

@@ -1,0 +1,31 @@
+"""Mirrored windows in a job without faults."""
+
+import pytest
+
+from contract.matrix import each
+
+
+@each("machines", [1, 2, 4])
+@each(
+    "rule",
+    [
+        "every_rank_draws_other_numbers",
+        "an_exclusive_lock_guards_a_get_and_a_put",
+        "it_takes_every_passive_target_call",
+        "it_outlasts_its_handles_and_grows_with_zeros",
+    ],
+)
+def test_rule(case, rule, machines):
+    case(rule, machines=machines)
+
+
+@pytest.mark.parametrize(
+    "rule",
+    [
+        "the_largest_window_is_written_and_read_whole",
+        "each_handle_has_its_own_unit",
+        "bad_arguments_change_nothing",
+    ],
+)
+def test_argument(case, rule):
+    case(rule)
