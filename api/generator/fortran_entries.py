@@ -100,7 +100,8 @@ def sections(routine: Routine) -> dict[str, tuple[str, str]]:
     return {
         buffer.name: (count.name, datatype.name)
         for buffer, count, datatype in zip(parameters, parameters[1:], parameters[2:])
-        if (buffer.kind, count.kind, datatype.kind) == ("buffer", "count", "Datatype")
+        if (buffer.kind, datatype.kind) == ("buffer", "Datatype")
+        and count.kind in ("count", "long")
     }
 
 

@@ -160,6 +160,10 @@ def test_checkpoint_is_saved_restored_and_dropped(mpi, machines):
     mpi.run("fortran/checkpoint", ranks=3, machines=machines)
 
 
+def test_every_binding_saves_arrays_and_sections_in_place(mpi):
+    mpi.run("fortran/state", ranks=3, machines=2, options=["--checkpoint-every", 0])
+
+
 def test_checkpoint_is_synced(mpi, tmp_path):
     mpi.run("fortran/checkpoint", "sync", ranks=3, options=["--checkpoint-dir", tmp_path])
 

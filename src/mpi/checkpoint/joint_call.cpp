@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "base/point.hpp"
 #include "mpi/checkpoint/last_saves.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/message/finalize_probe.hpp"
@@ -102,6 +103,7 @@ void JointCall::run(const char* name) {
 }
 
 void JointCall::join() {
+  point(request.task == Task::kSave ? "joining_save" : "joining_restore");
   call = std::make_unique<CheckpointCall>(request);
   result = call->await(&comm_);
 }

@@ -3,6 +3,7 @@
 // lacking.
 #include "protocol/checkpoint/registrar.hpp"
 
+#include "base/point.hpp"
 #include "protocol/checkpoint/disk.hpp"
 #include "protocol/timing.hpp"
 
@@ -315,6 +316,7 @@ void Registrar::continue_save() {
     }
   }
   if (!awaited_.empty() || doubt_the_rest()) return;
+  point("committing_save");
   next_.saved_at = post_.now;
   Call& call = calls_.at(serving_);
   call.facts.is_progress = list_.blank() || next_.step > list_.step;
