@@ -12,7 +12,7 @@ A call that fails raises mpi4py's MPI.Exception, whose Get_error_class() may be 
 import ctypes
 import enum
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from mpi4py import MPI  # type: ignore[import]
 
@@ -24,6 +24,9 @@ ERR_LOCK_LOST = 105
 ERR_LOCK_RECLAIMED = 106
 ERR_NO_CHECKPOINT = 107
 ERR_NO_SPARE = 108
+
+STEP_NONE = -1
+STEP_LOST = -2
 
 if not MPI.Get_library_version().startswith("Tidelock"):
     raise ImportError("mpi4py is running on another MPI library than Tidelock")
@@ -251,6 +254,64 @@ def open_window(
     win = MPI.Win.f2py(handle.value)
     win.Set_errhandler(MPI.ERRORS_RETURN)  # as mpi4py does for the windows that it makes
     return win
+
+
+# By label. A view also keeps its array from being resized.
+_protected: dict[bytes, memoryview] = {}
+
+
+def _state(name: str, *arguments: object) -> None:
+    _check(_library[f"MPIX_State_{name}"](*arguments))
+
+
+def _handle(owner: "MPI.Comm | MPI.Datatype") -> ctypes.c_void_p:
+    return ctypes.c_void_p(owner.py2f())
+
+
+def _bytes_of(array: Any) -> "tuple[memoryview, ctypes.c_void_p]":
+    view = memoryview(array)
+    if view.readonly or not view.contiguous or "O" in view.format:
+        raise ValueError("the array must be writable and contiguous, and hold no Python objects")
+    return view, ctypes.c_void_p(MPI.Get_address(array))
+
+
+def state_protect(label: str, array: Any) -> None:
+    """Makes the array a part of this rank's state, where it lies. None removes the label."""
+    if array is None:
+        _state("protect", _name(label), None, ctypes.c_int64(0), _handle(MPI.DATATYPE_NULL))
+        _protected.pop(_name(label), None)
+        return
+    view, address = _bytes_of(array)
+    _state("protect", _name(label), address, ctypes.c_int64(view.nbytes), _handle(MPI.BYTE))
+    _protected[_name(label)] = view
+
+
+def state_restore(comm: MPI.Comm, name: str) -> int:
+    """Fills the protected arrays, and returns their step, STEP_NONE or STEP_LOST. Collective."""
+    step = ctypes.c_int64()
+    _state("restore", _handle(comm), _name(name), ctypes.byref(step))
+    return step.value
+
+
+def state_offer(comm: MPI.Comm, name: str, step: int) -> None:
+    """Says that the state is whole at this step, so that Tidelock may save it. Collective."""
+    _state("offer", _handle(comm), _name(name), ctypes.c_int64(step))
+
+
+def state_save(comm: MPI.Comm, name: str, step: int) -> None:
+    """Saves the protected arrays now, in the memory of two machines. Collective."""
+    _state("save", _handle(comm), _name(name), ctypes.c_int64(step))
+
+
+def state_read(name: str, rank: int, label: str, array: Any, offset: int = 0) -> tuple[int, int]:
+    """Fills the array from a saved one. Returns the bytes that has from `offset`, and its step."""
+    if "\0" in label:
+        raise MPI.Exception(MPI.ERR_ARG)
+    view, address = _bytes_of(array)
+    size, step = ctypes.c_int64(view.nbytes), ctypes.c_int64()
+    place = _name(name), _plain(rank), label.encode(), ctypes.c_int64(offset)
+    _state("read", *place, address, ctypes.byref(size), ctypes.byref(step))
+    return size.value, step.value
 
 
 def drop_checkpoint(name: str) -> None:

@@ -160,6 +160,7 @@ void Machine::lock_event(const LockEvent& event) {
 void Machine::checkpoint_event(const CheckpointEvent& event) {
   post([=, this] {
     host_.checkpoint_event(event);
+    if (event.save && event.save->is_progress) note_progress(event.save->rank);
     std::int32_t& code = worlds_.at(kFirstWorld).progress.exit_code;
     if (event.left_unwritten && code == 0) code = LocalProgress::kSaveUnwritten;
   });

@@ -34,9 +34,7 @@ class Machine : Membership::Host,
  public:
   class Host : public DataPath::Host, public CheckpointStores::Host {
    public:
-    // These six may be called on any thread.
-    // Throws std::system_error if the memory cannot be had.
-    virtual std::unique_ptr<Memory> open_memory(Rank rank, const wire::Expose& window) = 0;
+    // These five may be called on any thread.
     virtual void rank_attached(Rank rank, std::int64_t pid) = 0;
     virtual void send_datagram(MachineId to, Bytes payload) = 0;
     // Something was posted, so settle() is due.

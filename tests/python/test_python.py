@@ -174,3 +174,9 @@ def test_a_script_sees_a_machine_drain(mpi, start, tmp_path, monkeypatch):
     job.wait_for("GOOD GOOD GOOD\n")
     Tool(mpi)("drain", 2)
     assert job.wait().stdout == "GOOD GOOD GOOD\nGOOD GOOD DRAINING\n"
+
+
+@pytest.mark.unsanitized
+def test_arrays_are_saved_in_place(start):
+    job = start("in_place.py", ranks=3, machines=2, options=["--checkpoint-every", 0])
+    assert job.wait().stdout == "restored\n"

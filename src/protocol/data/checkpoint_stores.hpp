@@ -21,7 +21,7 @@ class CheckpointStores {
   // Any thread may call these.
   class Host {
    public:
-    // Throws std::system_error if the bytes cannot be reached.
+    // Throws std::system_error if the memory cannot be had.
     virtual std::unique_ptr<Memory> open_memory(Rank /*rank*/, const wire::Expose& /*window*/) {
       return nullptr;
     }
