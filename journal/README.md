@@ -110,6 +110,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [datatypes](datatypes.md) | How a datatype is stored and walked |
 | [messages](messages.md) | The message protocol |
 | [collective-algorithms](collective-algorithms.md) | How the collectives are built |
+| [same-bits](same-bits.md) | Sums that do not depend on where ranks lie |
 | [costs-of-large-communicators](costs-of-large-communicators.md) | Splits, groups, all-to-all calls and idle links at thousands of ranks |
 | [costs-that-grow](costs-that-grow.md) | The costs that grow with a job's size or age, measured against their targets |
 | [collectives-under-failure](collectives-under-failure.md) | When a collective gives up |

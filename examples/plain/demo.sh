@@ -15,13 +15,14 @@ export TIDELOCK_RUN_DIR=$out/run # so that the fault can hit no other job of you
 # No member ends before the crash, however fast this host is.
 hold='until [ -e ../../../crashed ]; do sleep 0.05; done'
 ensemble() {
-  "$bin/tidelock" ensemble --state "$out/$1" --members 6 -n 2 --machines 3 --slots 2 \
+  "$bin/tidelock" ensemble --state "$out/$1" --members 6 -n 4 --machines 3 --slots 3 \
     --prepare "${here@Q}/prepare.sh" --check "$hold; ${here@Q}/check.sh" -- "$out/lorenz"
 }
 
 cat <<'TEXT'
 Six members of a plain Fortran model, which makes no MPIX_ call, run on 3 stand-in machines.
-  Once member 1 has written restart files, its machine crashes.
+  Once member 1 has written restart files, one of its machines crashes. Its ranks then lie
+  otherwise, which must not change the sum that the model takes in each step.
 
 TEXT
 "$bin/mpifort" -O2 "$here/lorenz.f90" -o "$out/lorenz"
@@ -29,7 +30,7 @@ ensemble faults &
 run=$!
 trap 'touch "$out/crashed"' EXIT
 until [[ -e $out/faults/1/1/restart.400.0 ]] || ! kill -0 $run; do sleep 0.02; done
-"$bin/tidelock" fault kill --machine 1
+"$bin/tidelock" fault kill --machine 2
 touch "$out/crashed"
 wait $run
 

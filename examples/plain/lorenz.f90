@@ -1,6 +1,6 @@
 ! A model as labs have them: it sets no error handler, knows nothing of Tidelock, and dies with any
 ! of its ranks. It integrates Lorenz's 1996 equations on a ring, of which each rank has one tile.
-! They are chaotic, so one wrong bit in a restart changes the whole final state.
+! They are chaotic, so one wrong bit in a restart or a sum changes the whole final state.
 !
 ! It reads model.nml, writes restart.STEP.RANK now and then, and at last writes final.bin.
 program lorenz
@@ -37,6 +37,7 @@ program lorenz
     call find_tendency(3, dt/2)
     call find_tendency(4, dt)
     x = x + dt/6*(k(:, 1) + 2*k(:, 2) + 2*k(:, 3) + k(:, 4))
+    call nudge_mean()
     if (mod(step, restart_every) /= 0 .and. step < last_step) cycle
     call stop_if_blown_up()
     call write_values(restart_name(step), x)
@@ -63,6 +64,15 @@ contains
     call MPI_Sendrecv(y(1), 1, MPI_REAL8, left, 1, y(cells + 1), 1, MPI_REAL8, right, 1, &
                       MPI_COMM_WORLD, MPI_STATUS_IGNORE)
     k(:, stage) = (y(2:cells + 1) - y(-1:cells - 2))*y(0:cells - 1) - y(1:cells) + forcing
+  end subroutine
+
+  ! Draws the ring's mean towards its usual value, much as a model's mass fixer does.
+  subroutine nudge_mean()
+    real(real64) :: total
+
+    total = sum(x)
+    call MPI_Allreduce(MPI_IN_PLACE, total, 1, MPI_REAL8, MPI_SUM, MPI_COMM_WORLD)
+    x = x + dt*(0.3_real64*forcing - total/(cells*ranks))
   end subroutine
 
   function restart_name(at)

@@ -7,6 +7,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "data/join.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -112,6 +114,60 @@ WIDEST_VECTORS void reduce(std::byte* inout, const std::byte* in, std::size_t co
   }
 }
 
+// Of two NaNs a processor passes on the first, but a compiler may swap the operands, and not alike
+// in all parts of a loop. This passes on the left one.
+template <class T>
+struct Steady {
+  T value;
+  T partner(Steady b) const { return __builtin_isnan(value) ? value : b.value; }
+  Steady operator+(Steady b) const { return {value + partner(b)}; }
+  Steady operator-(Steady b) const { return {value - partner(b)}; }
+  Steady operator*(Steady b) const { return {value * partner(b)}; }
+};
+
+template <class T>
+struct SteadyForm {
+  using Type = std::conditional_t<Integer<T>, T, Steady<T>>;
+};
+template <class T>
+struct SteadyForm<Complex<T>> {
+  using Type = Complex<Steady<T>>;
+};
+
+template <Operator op, class T>
+WIDEST_VECTORS void join(std::byte* out, const std::byte* left, const std::byte* right,
+                         std::size_t bytes) {
+  const std::size_t count = bytes / sizeof(T);
+#ifndef __clang__
+#pragma GCC ivdep
+#endif
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < count; ++i) {
+    T a;
+    T b;
+    std::memcpy(&a, left + i * sizeof(T), sizeof(T));
+    std::memcpy(&b, right + i * sizeof(T), sizeof(T));
+    b = combine<op>(a, b);
+    std::memcpy(out + i * sizeof(T), &b, sizeof(T));
+  }
+}
+
+template <Operator op, class T>
+constexpr Joiner joiner() {
+  if constexpr (op == Operator::kNoOp || op == Operator::kReplace || !applies<T>(op)) {
+    return nullptr;
+  } else if constexpr (op == Operator::kSum || op == Operator::kProd) {
+    return join<op, typename SteadyForm<T>::Type>;
+  } else {
+    return join<op, T>;
+  }
+}
+
+template <class T>
+constexpr bool kIsExact = Integer<T>;
+template <class Value, class Index>
+constexpr bool kIsExact<Pair<Value, Index>> = Integer<Value>;
+
 template <std::size_t size>
 void replace(std::byte* inout, const std::byte* in, std::size_t count) {
   if (count > 0) std::memmove(inout, in, count * size);
@@ -134,12 +190,17 @@ constexpr Reducer reducer() {
 
 struct Row {
   std::size_t size;
+  bool is_exact;
   std::array<Reducer, kOperators> reducers;
+  std::array<Joiner, kOperators> joiners;
 };
 
 template <class T, std::size_t... ops>
 constexpr Row row(std::index_sequence<ops...> /*operators*/) {
-  return {sizeof(T), {reducer<static_cast<Operator>(ops), T>()...}};
+  return {sizeof(T),
+          kIsExact<T>,
+          {reducer<static_cast<Operator>(ops), T>()...},
+          {joiner<static_cast<Operator>(ops), T>()...}};
 }
 
 template <class... T>
@@ -157,5 +218,11 @@ Reducer find_reducer(Operator op, Element element) {
   if (op >= Operator::kCount || element >= Element::kCount) return nullptr;
   return kTable[static_cast<std::size_t>(element)].reducers[static_cast<std::size_t>(op)];
 }
+
+Joiner find_joiner(Operator op, Element element) {
+  return kTable.at(static_cast<std::size_t>(element)).joiners.at(static_cast<std::size_t>(op));
+}
+
+bool is_exact(Element element) { return kTable.at(static_cast<std::size_t>(element)).is_exact; }
 
 }  // namespace tidelock

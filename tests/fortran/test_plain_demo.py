@@ -16,5 +16,5 @@ def test_the_ensemble_loses_a_machine_and_gets_the_same_bits(mpi, tmp_path):
     (hit,) = (member for member in report["members"] if len(member["attempts"]) > 1)
     assert [attempt["cause"] for attempt in hit["attempts"]] == ["machine", None]
     folder = out / "faults" / hit["name"]
-    if (folder / "1/restart.400.0").exists():  # so both tiles of step 200 were whole
+    if (folder / "1/restart.400.0").exists():  # so all tiles of step 200 were whole
         assert re.search("from step [1-9]", (folder / "done/stdout").read_text())

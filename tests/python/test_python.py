@@ -89,6 +89,12 @@ def test_reductions_of_objects_fail_like_collectives(start, how, monkeypatch):
 
 
 @pytest.mark.unsanitized
+def test_sums_have_the_same_bits_on_any_machines(start):
+    runs = [start("sums.py", ranks=7, machines=machines).wait().stdout for machines in (1, 2, 3)]
+    assert runs[0].count("array") == 14 and len(set(runs)) == 1
+
+
+@pytest.mark.unsanitized
 def test_nobody_polls_for_a_script_that_has_exited_with_a_failure(start):
     result = start("polls.py", flags=["-B"], ranks=4).wait(check=False)
     assert (result.stdout, result.returncode) == ("True\n" * 3, 5)

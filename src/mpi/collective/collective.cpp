@@ -17,7 +17,7 @@ void allgather(Comm& comm, Bytes mine, MutableBytes all) {
 }
 
 void allreduce(Comm& comm, MutableBytes value, const Combine& combine) {
-  const Fold fold{combine, value.size(), false};
+  const Fold fold{combine, value.size()};
   run(comm,
       [&](Exchange& exchange) { return whole_group::allreduce(exchange, fold, value, value); });
 }

@@ -123,7 +123,6 @@ Reduction::Reduction(MPI_Op op, const Datatype& type) : type_(type.share()) {
   const Builtin* builtin = find_builtin(op);
   if (builtin == nullptr) {
     user_ = user_ops.share(op);
-    commutative_ = user_->commutative;
     return;
   }
   if (only_for_accumulates(builtin->op)) {
@@ -132,6 +131,7 @@ Reduction::Reduction(MPI_Op op, const Datatype& type) : type_(type.share()) {
   check_legal(*builtin, type, MPI_ERR_OP);
   if (type.size == 0) return;
   reducer_ = find_reducer(builtin->op, type.element);
+  joiner_ = find_joiner(builtin->op, type.element);
   elements_per_item_ = type.predefined ? 1 : type.size / type.basic->size;
 }
 

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <memory>
 
-#include "data/reduce.hpp"
+#include "data/join.hpp"
 #include "mpi/datatype/datatype.hpp"
 
 namespace tidelock::mpi {
@@ -25,7 +25,10 @@ class Reduction {
   // Throws MPI_ERR_OP for a bad handle, or an operator that has no meaning for the type.
   Reduction(MPI_Op op, const Datatype& type);
 
-  bool commutative() const { return commutative_; }
+  // Null for a program's own operator.
+  Joiner joiner() const { return joiner_; }
+  // Whether the bits of a result are the same however the operands are grouped.
+  bool is_exact() const { return joiner_ != nullptr && tidelock::is_exact(type_->element); }
 
   // Computes inout[i] = in[i] OP inout[i] for `count` packed items of the type.
   void apply(std::byte* inout, const std::byte* in, std::int64_t count) const {
@@ -44,7 +47,7 @@ class Reduction {
 
   Reducer reducer_ = nullptr;
   std::int64_t elements_per_item_ = 0;
-  bool commutative_ = true;
+  Joiner joiner_ = nullptr;
   std::shared_ptr<const UserOp> user_;
   DatatypePtr type_;
 };

@@ -12,7 +12,7 @@ collective::Routine share(collective::Exchange& exchange, T& value) {
       [](MutableBytes higher, Bytes lower) {
         reinterpret_cast<T*>(higher.data())->add(*reinterpret_cast<const T*>(lower.data()));
       },
-      sizeof value, false};
+      sizeof value};
   const MutableBytes bytes = std::as_writable_bytes(std::span(&value, 1));
   collective::Routine routine = collective::whole_group::allreduce(exchange, fold, bytes, bytes);
   co_await routine;

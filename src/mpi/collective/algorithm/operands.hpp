@@ -7,19 +7,11 @@
 #include <memory>
 
 #include "base/ids.hpp"
+#include "data/join.hpp"
 #include "mpi/collective/collective.hpp"
+#include "mpi/collective/shape/grouping.hpp"
 
 namespace tidelock::mpi::collective {
-
-struct Fold {
-  Combine combine;
-  std::size_t item_bytes = 0;  // data may be cut only at multiples of this
-  bool commutative = true;
-
-  void operator()(MutableBytes inout, Bytes in) const {
-    if (!inout.empty()) combine(inout, in);
-  }
-};
 
 // Where each member's block starts. Offsets ascend, and the one after the last is the total.
 using Offsets = std::function<std::size_t(int member)>;
@@ -41,10 +33,33 @@ Span blocks_in(Span buffer, const Offsets& offsets, int first, int last, int bas
   return buffer.subspan(start - offsets(base), offsets(last) - start);
 }
 
+// What is left of a block after `done` bytes, up to `most`.
+template <class Span>
+Span portion(Span block, std::size_t done, std::size_t most) {
+  const Span rest = block.subspan(std::min(done, block.size()));
+  return rest.first(std::min(most, rest.size()));
+}
+
 // The two are the same bytes or do not overlap.
 inline void copy_bytes(MutableBytes to, Bytes from) {
   if (!from.empty() && to.data() != from.data()) std::memcpy(to.data(), from.data(), from.size());
 }
+
+// An operator. Its operands always stand in the order of their ranks.
+struct Fold {
+  Combine combine;
+  std::size_t item_bytes = 0;  // data may be cut only at multiples of this
+  Grouping grouping{};
+  Joiner joiner = nullptr;  // if there is one, in place of `combine`
+
+  // The operands are as long as `out`, which may be `right`, and with a joiner also `left`.
+  void join(MutableBytes out, const std::byte* left, const std::byte* right) const {
+    if (out.empty()) return;
+    if (joiner != nullptr) return joiner(out.data(), left, right, out.size());
+    copy_bytes(out, {right, out.size()});
+    combine(out, {left, out.size()});
+  }
+};
 
 // Uninitialized working memory.
 class Scratch {

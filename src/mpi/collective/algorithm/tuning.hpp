@@ -17,16 +17,23 @@ inline Radix radix_for(std::size_t message_bytes) {
   return {.between = 2, .within = 4};
 }
 
+inline Radix radix_for_folding(std::size_t value_bytes) {
+  Radix radix = radix_for(value_bytes);
+  radix.cut = Cut::kAtPowersOfTwo;
+  return radix;
+}
+
 inline Grove grove_for(const MachineGroups& machine_groups, std::size_t message_bytes) {
   if (message_bytes <= kSmallBytes && machine_groups.ranks() <= Grove::kMostTrees)
     return Grove(machine_groups);
   return {machine_groups, radix_for(message_bytes)};
 }
 
+inline constexpr int kMostTradingAtOnce = 8;
 // Whether small totals go from every machine group to every other in one step, of two packets a
 // rank.
 inline bool can_trade_at_once(const MachineGroups& machine_groups) {
-  return machine_groups.count() <= std::min(2 * machine_groups.smallest(), 8);
+  return machine_groups.count() <= std::min(2 * machine_groups.smallest(), kMostTradingAtOnce);
 }
 
 // A shared buffer costs as much as some dozens of small collectives, so a short-lived communicator

@@ -9,7 +9,11 @@ namespace tidelock::mpi::collective::whole_group {
 namespace {
 
 bool worth_slicing(const Fold& fold, std::size_t bytes) {
-  return fold.commutative && bytes >= kSlicedBytes;
+  return bytes >= kSlicedBytes && bytes > fold.item_bytes;
+}
+
+int my_machines_terms(const Exchange& exchange, const Fold& fold) {
+  return fold.grouping.terms_in(exchange.machine_groups().my_run());
 }
 
 // How a large reduction shares out its work. The first few ranks of each machine group take one
@@ -36,15 +40,16 @@ struct Slicing {
 };
 
 // Leaves my share of my slice folded over the whole group.
-Routine fold_shares(Exchange& exchange, const Slicing& slicing, const Fold& fold, Bytes mine,
-                    MutableBytes work) {
+Routine fold_shares(Exchange& exchange, const Slicing& slicing, const Fold& fold, Bytes mine) {
+  const TermRoom ours(my_machines_terms(exchange, fold), slicing.slice);
+  Terms<Bytes> terms{mine};
   if (slicing.neighbours.size > 1) {
-    co_await machine_group::fold_slices(exchange, fold, slicing.slices, mine, work);
-    mine = slicing.slice;
+    co_await machine_group::fold_slices(exchange, fold, slicing.slices, mine, ours.terms());
+    terms = ours.terms().to_read();
   }
   if (slicing.in_local_ring) {
     co_await fold_scatter(exchange, slicing.local_ring, kWideRadix.between, fold, slicing.shares,
-                          mine, slicing.slice);
+                          terms, slicing.slice);
   }
 }
 
@@ -73,14 +78,14 @@ Routine reduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBy
                      int root) {
   const MachineGroups& machine_groups = exchange.machine_groups();
   if (!worth_slicing(fold, mine.size())) {
-    const Tree tree = tree_of(machine_groups, root, radix_for(mine.size()));
-    co_await fan_in(exchange, tree, fold, mine, result);
+    const Tree tree = tree_of(machine_groups, root, radix_for_folding(mine.size()));
+    co_await fan_in(exchange, tree, fold, {tree.me, tree.me + 1}, {mine}, result);
     co_return;
   }
   const Scratch scratch(exchange.rank() == root ? 0 : mine.size());
   const MutableBytes work = exchange.rank() == root ? result : scratch.bytes();
   const Slicing slicing(machine_groups, fold, work);
-  co_await fold_shares(exchange, slicing, fold, mine, work);
+  co_await fold_shares(exchange, slicing, fold, mine);
   if (slicing.in_local_ring) {
     const Tree tree =
         tree_of(slicing.local_ring, machine_groups.machine_group_of(root), kWideRadix.between);
@@ -96,7 +101,7 @@ Routine reduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBy
 
 Routine allreduce_in_slices(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
   const Slicing slicing(exchange.machine_groups(), fold, result);
-  co_await fold_shares(exchange, slicing, fold, mine, result);
+  co_await fold_shares(exchange, slicing, fold, mine);
   if (slicing.in_local_ring) {
     co_await spread(exchange, slicing.local_ring, kWideRadix.between, slicing.shares,
                     slicing.slice);
@@ -112,52 +117,80 @@ Routine allreduce_in_one_step(Exchange& exchange, const Fold& fold, Bytes mine,
   const int count = machine_groups.count();
   const int me = machine_groups.neighbours().me;
   const std::size_t size = mine.size();
-  co_await machine_group::allreduce(exchange, fold, mine, result);
+  const TermRoom ours(my_machines_terms(exchange, fold), result);
+  co_await machine_group::allreduce(exchange, fold, mine, ours.terms());
 
-  const Scratch totals(count * size);  // by pairing
-  const Offsets shares =
-      shared_among(std::min(machine_groups.smallest(), count), count * size, size);
   const Team local_ring = machine_groups.local_ring(me);
-  for (std::size_t pairing = shares(me) / size; pairing < shares(me + 1) / size; ++pairing) {
-    const int partner = (static_cast<int>(pairing) + count - local_ring.me) % count;
+  const auto partner_in = [&](int pairing) { return (pairing + count - local_ring.me) % count; };
+  const auto run_of = [&](int partner) { return machine_groups.run_of(partner, partner + 1); };
+  std::array<std::size_t, kMostTradingAtOnce + 1> starts{};  // by pairing
+  for (int pairing = 0; pairing < count; ++pairing) {
+    starts[pairing + 1] =
+        starts[pairing] + fold.grouping.terms_in(run_of(partner_in(pairing))) * size;
+  }
+  const Scratch totals(starts[count]);
+  const auto totals_in = [&](int pairing) {
+    return totals.bytes().subspan(starts[pairing], starts[pairing + 1] - starts[pairing]);
+  };
+  const int traders = std::min(machine_groups.smallest(), count);
+  const auto first_pairing = [=](int member) {
+    return std::min(member, traders) * count / traders;
+  };
+  for (int pairing = first_pairing(me); pairing < first_pairing(me + 1); ++pairing) {
+    const int partner = partner_in(pairing);
     if (partner == local_ring.me) {
-      copy_bytes(totals.piece(pairing, size), result);
+      copy_bytes(totals_in(pairing), ours.bytes());
     } else {
-      exchange.send(local_ring.rank(partner), result);
-      exchange.receive(local_ring.rank(partner), totals.piece(pairing, size));
+      exchange.send(local_ring.rank(partner), ours.bytes());
+      exchange.receive(local_ring.rank(partner), totals_in(pairing));
     }
   }
   co_await exchange.round();
+  const Offsets shares = [&](int member) { return starts[first_pairing(member)]; };
   co_await machine_group::allgather(exchange, shares, totals.bytes());
 
-  const auto total_of = [&](int machine_group) {
-    return totals.piece((machine_group + local_ring.me) % count, size);
-  };
-  copy_bytes(result, total_of(count - 1));
-  for (int machine_group = count - 1; machine_group-- > 0;) fold(result, total_of(machine_group));
+  Folding folding(fold);
+  for (int partner = 0; partner < count; ++partner) {
+    folding.add(run_of(partner), {totals_in((partner + local_ring.me) % count).first(size)});
+  }
+  folding.into({result});
+}
+
+// Among the first ranks of the machine groups, which bring their terms.
+Routine fold_among_leaders(Exchange& exchange, const Fold& fold, Terms<Bytes> ours,
+                           MutableBytes result) {
+  const MachineGroups& machine_groups = exchange.machine_groups();
+  const int ranks = machine_groups.ranks();
+  if (result.size() <= kSmallBytes && can_trade_at_once(machine_groups)) {
+    co_await fold_all(exchange, machine_groups.local_ring(0), ranks, fold, ours, {result});
+    co_return;
+  }
+  Radix radix = radix_for_folding(result.size());
+  radix.within = 0;
+  const Grove grove(machine_groups, radix);
+  const Tree& tree = grove.tree();
+  const TermRoom totals(tree.is_root() ? fold.grouping.terms_in({tree.first, tree.last}) : 1,
+                        result);
+  co_await fan_in(exchange, tree, fold, machine_groups.my_run(), ours, totals.bytes());
+  if (tree.is_root()) {
+    co_await fold_all(exchange, grove.roots(), ranks, fold, totals.terms().to_read(), {result});
+  }
+  co_await fan_out(exchange, tree, result);
 }
 
 Routine allreduce_by_leaders(Exchange& exchange, const Fold& fold, Bytes mine,
                              MutableBytes result) {
-  const MachineGroups& machine_groups = exchange.machine_groups();
+  const bool leads = exchange.machine_groups().neighbours().me == 0;
   const Offsets all_to_first = shared_among(1, mine.size(), fold.item_bytes);
-  co_await machine_group::fold_slices(exchange, fold, all_to_first, mine, result);
-  if (machine_groups.neighbours().me == 0 && mine.size() <= kSmallBytes &&
-      can_trade_at_once(machine_groups)) {
-    co_await fold_all(exchange, machine_groups.local_ring(0), fold,
-                      result);  // gives the bits of the above
-  } else if (machine_groups.neighbours().me == 0) {
-    const Grove grove(machine_groups, {radix_for(mine.size()).between, 0});
-    co_await fan_in(exchange, grove.tree(), fold, result, result);
-    if (grove.tree().is_root()) co_await fold_all(exchange, grove.roots(), fold, result);
-    co_await fan_out(exchange, grove.tree(), result);
-  }
+  const TermRoom ours(my_machines_terms(exchange, fold), result.first(leads ? result.size() : 0));
+  co_await machine_group::fold_slices(exchange, fold, all_to_first, mine, ours.terms());
+  if (leads) co_await fold_among_leaders(exchange, fold, ours.terms().to_read(), result);
   co_await machine_group::bcast(exchange, result, 0);
 }
 
 Routine allreduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
   const int machine_groups = exchange.machine_groups().count();
-  if (machine_groups == 1) return machine_group::allreduce(exchange, fold, mine, result);
+  if (machine_groups == 1) return machine_group::allreduce(exchange, fold, mine, {result});
   if (worth_slicing(fold, mine.size())) return allreduce_in_slices(exchange, fold, mine, result);
   const bool shared = exchange.shares_network_step() && mine.size() <= kSmallBytes;
   return (shared ? allreduce_in_one_step : allreduce_by_leaders)(exchange, fold, mine, result);
@@ -165,9 +198,8 @@ Routine allreduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, Mutabl
 
 Routine scan_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result,
                    Prefix prefix) {
-  const MachineGroups& machine_groups = exchange.machine_groups();
-  const Tree tree = tree_of(machine_groups, 0, radix_for(mine.size()));
-  co_await sweep(exchange, tree, machine_groups.ranks(), fold, prefix, mine, result);
+  const Tree tree = tree_of(exchange.machine_groups(), 0, radix_for_folding(mine.size()));
+  co_await sweep(exchange, tree, fold, prefix, mine, result);
 }
 
 // Runs a reduction on one piece of the data after another, which bounds its working memory.
@@ -244,24 +276,29 @@ Routine reduce_scatter(Exchange& exchange, const Fold& fold, const Offsets& offs
     co_return;
   }
   if (machine_groups.count() == 1) {
-    co_await machine_group::fold_slices(exchange, fold, offsets, mine, work);
+    const MutableBytes block = blocks_in(work, offsets, exchange.rank(), exchange.rank() + 1);
+    co_await machine_group::fold_slices(exchange, fold, offsets, mine, {block});
     co_return;
   }
   if (machine_groups.count() == machine_groups.ranks()) {
     co_await fold_scatter(exchange, machine_groups.everyone(), kWideRadix.between, fold, offsets,
-                          mine, work);
+                          {mine}, work);
     co_return;
   }
   // Each machine group folds its ranks' data first, so that it leaves the machine only once.
   const Team neighbours = machine_groups.neighbours();
   const Tree tree = tree_of(neighbours, 0, kWideRadix.within);
   const Offsets slices = shared_among(neighbours.size, work.size(), fold.item_bytes);
-  co_await machine_group::fold_slices(exchange, fold, slices, mine, work);
-  co_await gather_up(exchange, tree, slices, subtree_in(work, slices, tree));
+  const TermRoom ours(my_machines_terms(exchange, fold), work);
+  co_await machine_group::fold_slices(exchange, fold, slices, mine,
+                                      ours.terms().blocks(slices, tree.me, tree.me + 1));
+  for (int term = 0; term < ours.count(); ++term) {
+    co_await gather_up(exchange, tree, slices, subtree_in(ours.terms()[term], slices, tree));
+  }
   if (tree.is_root()) {
     const Offsets shares = by_machine_group(machine_groups, offsets);
     co_await fold_scatter(exchange, machine_groups.local_ring(0), kWideRadix.between, fold, shares,
-                          work, work);
+                          ours.terms().to_read(), work);
   }
   const Offsets blocks = by_neighbour(machine_groups, offsets);
   co_await scatter_down(exchange, tree, blocks,

@@ -1,7 +1,9 @@
 // Collectives on packed bytes over a communicator's local group. Each chooses its algorithms by the
-// amount of data and the machines' boundaries, and so alike at every rank.
+// amount of data and the machines' boundaries, and so alike at every rank. The choice has no
+// effect on the bits of a fold: see shape/grouping.hpp.
 #pragma once
 
+#include "mpi/collective/algorithm/prefixes.hpp"
 #include "mpi/collective/algorithm/tree_walks.hpp"
 
 namespace tidelock::mpi::collective::whole_group {

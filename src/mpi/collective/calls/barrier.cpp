@@ -13,7 +13,7 @@ Routine meet_remote_group(Exchange& exchange, const Fold& nothing) {
 }
 
 Routine meet(Exchange& exchange) {
-  static const Fold nothing{[](MutableBytes, Bytes) {}, 1};
+  static const Fold nothing{.item_bytes = 1, .joiner = [](auto...) {}};
   static std::array<std::byte, 1> token;  // only ever zero, so all barriers can share it
   return exchange.comm().inter() ? meet_remote_group(exchange, nothing)
                                  : whole_group::allreduce(exchange, nothing, token, token);

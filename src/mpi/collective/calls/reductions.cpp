@@ -14,11 +14,12 @@ struct Combiner {
   Combiner(MPI_Op op, MPI_Datatype type)
       : reduction(op, datatype_of(type)), item_bytes(datatype_of(type).size) {}
 
-  Fold fold() const {
+  Fold fold(const Exchange& exchange) const {
     const auto combine = [this](MutableBytes inout, Bytes in) {
       reduction.apply(inout.data(), in.data(), static_cast<std::int64_t>(in.size() / item_bytes));
     };
-    return {combine, item_bytes, reduction.commutative()};
+    const Grouping grouping = reduction.is_exact() ? Grouping() : Grouping(exchange.comm().size());
+    return {combine, item_bytes, grouping, reduction.joiner()};
   }
 
   Reduction reduction;
@@ -49,7 +50,7 @@ Routine reduce_across(Exchange& exchange, const Fold& fold, Bytes mine, MutableB
 }
 
 Routine reduce(Exchange& exchange, const Operands& operands, Root root) {
-  const Fold fold = operands.combiner.fold();
+  const Fold fold = operands.combiner.fold(exchange);
   const Packed input(operands.input);
   const Packed output(operands.output);
   if (!exchange.comm().inter()) {
@@ -84,7 +85,7 @@ auto plan_reduce(ShelteredBuffers* shelter, const Comm& comm, const void* send, 
 }
 
 Routine reduce_for_all(Exchange& exchange, const Operands& operands) {
-  const Fold fold = operands.combiner.fold();
+  const Fold fold = operands.combiner.fold(exchange);
   const Packed input(operands.input);
   const Packed output(operands.output);
   if (exchange.comm().inter()) {
@@ -104,7 +105,7 @@ auto plan_allreduce(ShelteredBuffers* shelter, Operands operands) {
 }
 
 Routine scan(Exchange& exchange, const Operands& operands, Prefix prefix) {
-  const Fold fold = operands.combiner.fold();
+  const Fold fold = operands.combiner.fold(exchange);
   const Packed input(operands.input);
   const Packed output(operands.output);
   co_await whole_group::scan(exchange, fold, input.load(), output.bytes(), prefix);
@@ -128,7 +129,7 @@ auto plan_scan(ShelteredBuffers* shelter, const Comm& comm, Prefix prefix, const
 
 Routine reduce_scatter(Exchange& exchange, const Combiner& combiner, const Slots& slots,
                        const Data& output) {
-  const Fold fold = combiner.fold();
+  const Fold fold = combiner.fold(exchange);
   const Offsets offsets = slots.offsets();
   const Packed input(slots);
   const Scratch work(input.bytes().size());

@@ -24,7 +24,7 @@ Routine set_up_shared_buffer(Exchange& exchange) {
   for (int i = 0; i < team.size; ++i) ranks[i] = exchange.comm().group->job_rank(team.rank(i));
   std::unique_ptr<SharedBuffer> shared_buffer = SharedBuffer::join(offset, ranks, team.me);
   std::byte joined{shared_buffer != nullptr};
-  co_await allreduce(exchange, all_of(), {&joined, 1}, {&joined, 1});
+  co_await allreduce(exchange, all_of(), {&joined, 1}, {MutableBytes(&joined, 1)});
   if (joined != std::byte{0}) exchange.comm().collectives->shared_buffer = std::move(shared_buffer);
 }
 

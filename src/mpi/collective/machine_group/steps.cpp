@@ -10,37 +10,41 @@ namespace {
 
 namespace by_messages {
 
+// A portion of a slice at a time, which bounds the working memory.
 Routine fold_slices(Exchange& exchange, const Fold& fold, const Offsets& slices, Bytes mine,
-                    MutableBytes work) {
+                    Terms<MutableBytes> totals) {
   const Team team = exchange.machine_groups().neighbours();
   const auto my_part_for = [&](int member) { return blocks_in(mine, slices, member, member + 1); };
+  const std::size_t most =
+      std::max<std::size_t>(kPieceBytes / team.size / fold.item_bytes, 1) * fold.item_bytes;
   for (int step = 1; step < team.size; ++step) {
     const int member = (team.me + step) % team.size;
-    exchange.send_some(team.rank(member), my_part_for(member));
+    const Bytes part = my_part_for(member);
+    for (std::size_t done = 0; done < part.size(); done += most) {
+      exchange.send(team.rank(member), portion(part, done, most));
+    }
   }
   const Bytes own = my_part_for(team.me);
-  const MutableBytes slice = blocks_in(work, slices, team.me, team.me + 1);
-  if (team.size == 1) copy_bytes(slice, own);
-  if (team.size > 1 && !own.empty()) {
-    // A batch of members at a time, from the last, whose value lands in the total.
-    const int batch =
-        static_cast<int>(std::clamp<std::size_t>(kPieceBytes / own.size(), 1, team.size - 1));
-    const bool in_place = own.data() == slice.data();
-    const Scratch values((batch + (in_place ? 1 : 0)) * own.size());
-    const MutableBytes total = in_place ? values.piece(batch, own.size()) : slice;
-    const int last = team.size - 1;
-    team.me == last ? copy_bytes(total, own) : exchange.receive(team.rank(last), total);
-    for (int end = last; end > 0; end -= batch) {
-      const int first = std::max(end - batch, 0);
-      const auto value = [&](int member) { return values.piece(member - first, own.size()); };
-      for (int member = first; member < end; ++member) {
-        if (member != team.me) exchange.receive(team.rank(member), value(member));
+  // The last member's value can land where the total will be, which saves a pass over memory.
+  const int last = team.me == team.size - 1 ? team.size - 2 : team.size - 1;
+  const bool lands = team.size > 1 && own.data() != totals.first.data() &&
+                     fold.grouping.is_term(exchange.machine_groups().my_run());
+  const Scratch values((team.size - (lands ? 2 : 1)) * std::min(most, own.size()));
+  for (std::size_t done = 0; done < own.size(); done += most) {
+    const Terms<MutableBytes> out = totals.part(done, portion(own, done, most).size());
+    Folding folding(fold);
+    for (int member = 0, used = 0; member < team.size; ++member) {
+      if (member == team.me) {
+        folding.add(team.rank(member), portion(own, done, most));
+        continue;
       }
-      co_await exchange.receipts();
-      for (int member = end; member-- > first;)
-        fold(total, member == team.me ? own : value(member));
+      const MutableBytes value =
+          lands && member == last ? out.first : values.piece(used++, out.first.size());
+      exchange.receive(team.rank(member), value);
+      folding.add(team.rank(member), value);
     }
-    copy_bytes(slice, total);
+    co_await exchange.receipts();
+    folding.into(out);
   }
   co_await exchange.round();
 }
@@ -55,22 +59,30 @@ Routine bcast(Exchange& exchange, MutableBytes data, int root) {
   co_await fan_out(exchange, tree, data);
 }
 
-Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
+Routine allreduce_in_slices(Exchange& exchange, const Fold& fold, Bytes mine,
+                            Terms<MutableBytes> totals) {
   const Team team = exchange.machine_groups().neighbours();
-  if (team.size <= Grove::kMostTrees && mine.size() <= kSmallBytes) {
-    copy_bytes(result, mine);
-    co_await fold_all(exchange, team, fold, result);
-    co_return;
-  }
+  const Run ours = exchange.machine_groups().my_run();
   const std::size_t owners = std::clamp<std::size_t>(
       std::min(mine.size() * team.size / kMostFoldedByOne, mine.size() / kSmallBytes), 1,
       team.size);
   const bool sliced = owners > 1;
   const Offsets slices = shared_among(static_cast<int>(owners), mine.size(), fold.item_bytes);
-  co_await by_messages::fold_slices(exchange, fold, slices, mine, result);
-  Routine spreading = sliced ? by_messages::allgather(exchange, slices, result)
-                             : by_messages::bcast(exchange, result, 0);
-  co_await spreading;
+  const Terms<MutableBytes> slice = totals.blocks(slices, team.me, team.me + 1);
+  co_await by_messages::fold_slices(exchange, fold, slices, mine, slice);
+  for (int term = 0; term < fold.grouping.terms_in(ours); ++term) {
+    Routine spreading = sliced ? by_messages::allgather(exchange, slices, totals[term])
+                               : by_messages::bcast(exchange, totals[term], 0);
+    co_await spreading;
+  }
+}
+
+Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, Terms<MutableBytes> totals) {
+  const Team team = exchange.machine_groups().neighbours();
+  if (team.size > Grove::kMostTrees || mine.size() > kSmallBytes) {
+    return allreduce_in_slices(exchange, fold, mine, totals);
+  }
+  return fold_all(exchange, team, team.offset + team.size, fold, {mine}, totals);
 }
 
 }  // namespace by_messages
@@ -82,17 +94,17 @@ bool fits_shared_buffer(const Exchange& exchange, const Fold& fold) {
 
 }  // namespace
 
-Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
+Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, Terms<MutableBytes> totals) {
   const auto way =
       fits_shared_buffer(exchange, fold) ? on_shared_buffer::allreduce : by_messages::allreduce;
-  return way(exchange, fold, mine, result);
+  return way(exchange, fold, mine, totals);
 }
 
 Routine fold_slices(Exchange& exchange, const Fold& fold, const Offsets& slices, Bytes mine,
-                    MutableBytes work) {
+                    Terms<MutableBytes> totals) {
   const auto way =
       fits_shared_buffer(exchange, fold) ? on_shared_buffer::fold_slices : by_messages::fold_slices;
-  return way(exchange, fold, slices, mine, work);
+  return way(exchange, fold, slices, mine, totals);
 }
 
 Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes blocks) {

@@ -33,22 +33,18 @@ bool all_agree(Exchange& exchange, std::size_t total) {
 }
 
 // Folds the part of everybody's post of `posted` bytes that starts at `start`.
-void fold_posts(const SharedBuffer& shared_buffer, const Fold& fold, std::size_t posted,
-                std::size_t start, MutableBytes result) {
-  const auto part = [&](int member) {
-    return shared_buffer.bytes_of(member, posted).subspan(start, result.size());
-  };
-  if (result.empty()) return;
-  for (int member = 0; member < shared_buffer.size(); ++member) prefetch(part(member));
-  copy_bytes(result, part(shared_buffer.size() - 1));
-  for (int member = shared_buffer.size() - 1; member-- > 0;) fold(result, part(member));
-}
-
-// What is left of a block after `done` bytes, up to `most`.
-template <class Span>
-Span portion(Span block, std::size_t done, std::size_t most) {
-  const Span rest = block.subspan(std::min(done, block.size()));
-  return rest.first(std::min(most, rest.size()));
+void fold_posts(const Exchange& exchange, const Fold& fold, std::size_t posted, std::size_t start,
+                Terms<MutableBytes> totals) {
+  if (totals.first.empty()) return;
+  const SharedBuffer& shared_buffer = *exchange.shared_buffer();
+  const int first_rank = exchange.machine_groups().my_run().first;
+  Folding folding(fold);
+  for (int member = 0; member < shared_buffer.size(); ++member) {
+    const Bytes part = shared_buffer.bytes_of(member, posted).subspan(start, totals.first.size());
+    prefetch(part);
+    folding.add(first_rank + member, part);
+  }
+  folding.into(totals);
 }
 
 // Copies each other member's whole post to `place(member)`.
@@ -64,32 +60,40 @@ void copy_posts(const SharedBuffer& shared_buffer, Place place) {
   }
 }
 
-Routine allreduce_whole(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
+Routine allreduce_whole(Exchange& exchange, const Fold& fold, Bytes mine,
+                        Terms<MutableBytes> totals) {
   SharedBuffer& shared_buffer = *exchange.shared_buffer();
   copy_bytes(shared_buffer.begin_post(mine.size()), mine);
   co_await meet(exchange, mine.size());
-  if (all_agree(exchange, mine.size())) fold_posts(shared_buffer, fold, mine.size(), 0, result);
+  if (all_agree(exchange, mine.size())) fold_posts(exchange, fold, mine.size(), 0, totals);
 }
 
-Routine allreduce_in_slices(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
+Routine allreduce_in_slices(Exchange& exchange, const Fold& fold, Bytes mine,
+                            Terms<MutableBytes> totals) {
   SharedBuffer& shared_buffer = *exchange.shared_buffer();
   const std::size_t most = SharedBuffer::kPostBytes / fold.item_bytes * fold.item_bytes;
   // Whole cache lines, where the items allow.
   const std::size_t unit = 64 % fold.item_bytes == 0 ? 64 : fold.item_bytes;
+  const int terms = fold.grouping.terms_in(exchange.machine_groups().my_run());
   for (std::size_t done = 0; done < mine.size(); done += most) {
-    const MutableBytes out = portion(result, done, most);
-    const std::size_t each = ((out.size() - 1) / unit / shared_buffer.size() + 1) * unit;
-    const auto slice_of = [&](int member) { return portion(out, member * each, each); };
-    copy_bytes(shared_buffer.begin_post(out.size()), portion(mine, done, most));
+    const Bytes in = portion(mine, done, most);
+    const std::size_t each = ((in.size() - 1) / unit / shared_buffer.size() + 1) * unit;
+    const auto start_of = [&](int member) { return std::min(member * each, in.size()); };
+    const auto slice_of = [&](int member) {
+      return totals.part(done + start_of(member), start_of(member + 1) - start_of(member));
+    };
+    copy_bytes(shared_buffer.begin_post(in.size()), in);
     co_await meet(exchange, mine.size());
     if (!all_agree(exchange, mine.size())) co_return;
 
-    const MutableBytes slice = slice_of(shared_buffer.me());
-    fold_posts(shared_buffer, fold, out.size(), slice.data() - out.data(), slice);
-    copy_bytes(shared_buffer.begin_post(slice.size()), slice);
-    co_await meet(exchange, mine.size());
-    shared_buffer.wake_sleepers();
-    copy_posts(shared_buffer, slice_of);
+    const Terms<MutableBytes> slice = slice_of(shared_buffer.me());
+    fold_posts(exchange, fold, in.size(), start_of(shared_buffer.me()), slice);
+    for (int term = 0; term < terms; ++term) {
+      copy_bytes(shared_buffer.begin_post(slice[term].size()), slice[term]);
+      co_await meet(exchange, mine.size());
+      shared_buffer.wake_sleepers();
+      copy_posts(shared_buffer, [&](int member) { return slice_of(member)[term]; });
+    }
   }
 }
 
@@ -105,21 +109,20 @@ std::size_t longest_item(const SharedBuffer& shared_buffer) {
   return SharedBuffer::kPostBytes / shared_buffer.size();
 }
 
-Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
+Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, Terms<MutableBytes> totals) {
   const bool few = mine.size() * exchange.shared_buffer()->size() <= kMostFoldedByAll;
-  return (few ? allreduce_whole : allreduce_in_slices)(exchange, fold, mine, result);
+  return (few ? allreduce_whole : allreduce_in_slices)(exchange, fold, mine, totals);
 }
 
 // Each meeting moves a portion of every slice.
 Routine fold_slices(Exchange& exchange, const Fold& fold, const Offsets& slices, Bytes mine,
-                    MutableBytes work) {
+                    Terms<MutableBytes> totals) {
   SharedBuffer& shared_buffer = *exchange.shared_buffer();
   int owners = 1;
   while (slices(owners) < mine.size()) ++owners;
   const std::size_t longest = longest_block(slices, owners);
   const std::size_t most =
       std::min(longest, SharedBuffer::kPostBytes / owners / fold.item_bytes * fold.item_bytes);
-  const MutableBytes slice = blocks_in(work, slices, shared_buffer.me(), shared_buffer.me() + 1);
   for (std::size_t done = 0; done < longest; done += most) {
     const MutableBytes post = shared_buffer.begin_post(owners * most);
     for (int owner = 0; owner < owners; ++owner) {
@@ -128,8 +131,8 @@ Routine fold_slices(Exchange& exchange, const Fold& fold, const Offsets& slices,
     }
     co_await meet(exchange, mine.size());
     if (!all_agree(exchange, mine.size())) co_return;
-    fold_posts(shared_buffer, fold, post.size(), shared_buffer.me() * most,
-               portion(slice, done, most));
+    fold_posts(exchange, fold, post.size(), shared_buffer.me() * most,
+               {portion(totals.first, done, most), totals.stride});
   }
 }
 

@@ -1,6 +1,8 @@
 // Cuts a team into nearly equal runs of members.
 #include "mpi/collective/shape/split.hpp"
 
+#include <bit>
+
 namespace tidelock::mpi::collective {
 namespace {
 
@@ -21,6 +23,16 @@ int parts_for(int size, int radix) {
 
 }  // namespace
 
+Split Split::of(int first, int size, int parts, int me, Cut cut) {
+  Split split{first, size, parts, me, 0};
+  if (cut == Cut::kAtPowersOfTwo) {
+    split.width = static_cast<int>(std::bit_ceil(static_cast<unsigned>((size - 1) / parts + 1)));
+    split.parts = (size - 1) / split.width + 1;
+  }
+  split.my_part = split.part_of(me);
+  return split;
+}
+
 boost::container::static_vector<int, 2> Split::choosers_in(int part) const {
   boost::container::static_vector<int, 2> choosers;
   const int end = start(part + 1);
@@ -30,11 +42,10 @@ boost::container::static_vector<int, 2> Split::choosers_in(int part) const {
   return choosers;
 }
 
-Splits splits_of(const Team& team, int radix) {
+Splits splits_of(const Team& team, int radix, Cut cut) {
   Splits splits;
   for (int first = 0, size = team.size; size > 1;) {
-    Split split{first, size, parts_for(size, radix), team.me, 0};
-    split.my_part = split.part_of(team.me);
+    const Split split = Split::of(first, size, parts_for(size, radix), team.me, cut);
     splits.push_back(split);
     first = split.start(split.my_part);
     size = split.size_of(split.my_part);

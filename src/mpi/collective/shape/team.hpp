@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <vector>
 
+#include "mpi/collective/shape/grouping.hpp"
+
 namespace tidelock::mpi::collective {
 
 // Some of a group's ranks, in ascending order. Algorithms number them from 0 as "members".
@@ -23,7 +25,7 @@ struct Team {
 
 // A group's ranks, cut into machine groups: runs of consecutive ranks on one machine. A machine
 // whose ranks are not consecutive counts as several machine groups, so that machine groups keep the
-// order of ranks, which gathers and operators that do not commute depend on.
+// order of ranks, which gathers and reductions depend on.
 class MachineGroups {
  public:
   // `machine_of(rank)` gives any value that can be compared.
@@ -44,6 +46,9 @@ class MachineGroups {
   // The first rank of a machine group. first(count()) is ranks().
   int first(int machine_group) const { return starts_[machine_group]; }
   int machine_group_of(int rank) const;
+  // The ranks of the machine groups [from, to), and of mine.
+  Run run_of(int from, int to) const { return {first(from), first(to)}; }
+  Run my_run() const { return run_of(mine_, mine_ + 1); }
 
   Team everyone() const { return {ranks(), my_rank_}; }
   // My machine group.

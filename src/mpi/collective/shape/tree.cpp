@@ -4,16 +4,14 @@
 #include <algorithm>
 #include <numeric>
 
-#include "mpi/collective/shape/split.hpp"
-
 namespace tidelock::mpi::collective {
 namespace {
 
 // Hangs `team` into the tree. `position(member)` numbers a member as the tree does.
 template <class Position>
-void grow(Tree& tree, const Team& team, int root, int radix, Position position) {
+void grow(Tree& tree, const Team& team, int root, int radix, Cut cut, Position position) {
   int top = root;
-  for (const Split& split : splits_of(team, radix)) {
+  for (const Split& split : splits_of(team, radix, cut)) {
     const auto subtree = [&](int part) {
       return Subtree{team.rank(split.start(part)), position(split.start(part)),
                      position(split.start(part + 1))};
@@ -43,11 +41,11 @@ Tree tree_over(const MachineGroups& machine_groups, int from, int to, int root, 
   const Team neighbours = machine_groups.neighbours();
   const int leader = leaders.rank(leaders.me);
   if (leader == machine_groups.my_rank()) {
-    grow(tree, leaders, leaders.replaced, radix.between,
+    grow(tree, leaders, leaders.replaced, radix.between, radix.cut,
          [&](int member) { return machine_groups.first(from + member); });
   }
   if (radix.within == 0) return tree;
-  grow(tree, neighbours, leader - neighbours.offset, radix.within,
+  grow(tree, neighbours, leader - neighbours.offset, radix.within, radix.cut,
        [&](int member) { return neighbours.rank(member); });
   return tree;
 }
@@ -56,7 +54,7 @@ Tree tree_over(const MachineGroups& machine_groups, int from, int to, int root, 
 
 Tree tree_of(const Team& team, int root, int radix) {
   Tree tree{.me = team.me, .last = team.size};
-  grow(tree, team, root, radix, [](int member) { return member; });
+  grow(tree, team, root, radix, Cut::kEven, [](int member) { return member; });
   return tree;
 }
 
@@ -71,10 +69,11 @@ Grove::Grove(const MachineGroups& machine_groups)
   std::iota(firsts_.begin(), firsts_.end(), 0);
 }
 
-Grove::Grove(const MachineGroups& machine_groups, Radix radix)
-    : count_(std::min({kMostTrees, radix.between, machine_groups.count()})) {
-  const Split split{.first = 0, .size = machine_groups.count(), .parts = count_};
-  mine_ = split.part_of(machine_groups.mine());
+Grove::Grove(const MachineGroups& machine_groups, Radix radix) {
+  const int most = std::min({kMostTrees, radix.between, machine_groups.count()});
+  const Split split = Split::of(0, machine_groups.count(), most, machine_groups.mine(), radix.cut);
+  count_ = split.parts;
+  mine_ = split.my_part;
   for (int part = 0; part <= count_; ++part)
     firsts_[part] = machine_groups.first(split.start(part));
   tree_ =

@@ -5,7 +5,7 @@
 #include <array>
 #include <vector>
 
-#include "mpi/collective/shape/team.hpp"
+#include "mpi/collective/shape/split.hpp"
 
 namespace tidelock::mpi::collective {
 
@@ -34,6 +34,7 @@ Tree tree_of(const Team& team, int root, int radix);
 struct Radix {
   int between;  // machine groups
   int within;   // 0 for a tree of the machine groups' leaders alone
+  Cut cut = Cut::kEven;
 };
 
 // A tree over the whole group that enters each machine group once. Its members are the ranks.
