@@ -122,6 +122,9 @@ class Loop final : public Engine, Machine::Host {
   protocol::MachineHealth health(MachineId id) const override { return machine_.health(id); }
   void set_draining(MachineId id, bool draining) override { machine_.set_draining(id, draining); }
   const wire::WaitNotice& wait_notice(Rank rank) override { return local(rank).wait_notice(); }
+  const wire::TimeAccount* time_account(Rank rank) override {
+    return ports_.find(rank) != nullptr ? &local(rank).time_account() : nullptr;
+  }
   wire::Traffic<std::uint64_t> traffic() override { return ports_.traffic(); }
 
  private:

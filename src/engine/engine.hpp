@@ -14,6 +14,7 @@
 #include "protocol/attempt_host.hpp"
 #include "protocol/checkpoint/host.hpp"
 #include "protocol/observation.hpp"
+#include "wire/time_account.hpp"
 #include "wire/traffic.hpp"
 #include "wire/wait_notice.hpp"
 
@@ -81,6 +82,7 @@ class Engine {
   virtual protocol::MachineHealth health(MachineId machine) const = 0;
   virtual void set_draining(MachineId machine, bool draining) = 0;
   virtual const wire::WaitNotice& wait_notice(Rank rank) = 0;
+  virtual const wire::TimeAccount* time_account(Rank rank) = 0;  // null if it has no mailbox
   virtual wire::Traffic<std::uint64_t> traffic() = 0;
 
  protected:

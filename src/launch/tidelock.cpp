@@ -73,7 +73,7 @@ int run(int argc, char** argv) {
   bool for_prometheus = false;
   double interval_s = 0.5;
   CLI::App* status = add_job_command(
-      app, choice, "status", "Show machines, stopped ranks, long waits, locks, reports and rates");
+      app, choice, "status", "Show progress, who holds it up, unsaved work, machines and locks");
   auto* json = status->add_flag("--json", as_json, "Print JSON");
   status->add_flag("--prometheus", for_prometheus, "Print Prometheus's text format")
       ->excludes(json);
@@ -97,8 +97,19 @@ int run(int argc, char** argv) {
       ->required();
   fail->callback([&] { fmt::print("{}\n", inject_fault(contact_job(choice), failure)); });
 
-  add_job_command(app, choice, "stop", "End a job on every machine, with or without its mpiexec")
-      ->callback([&] { fmt::print("{}\n", stop_job(contact_job(choice))); });
+  std::optional<std::string> member;
+  CLI::App* stop = add_job_command(app, choice, "stop",
+                                   "End a job on every machine, with or without its mpiexec");
+  stop->add_option("--member", member, "End only this member's attempt, and hold the member back");
+  stop->callback([&] {
+    const Contact contact = contact_job(choice);
+    fmt::print("{}\n", member ? stop_member(contact, *member) : stop_job(contact));
+  });
+
+  CLI::App* resume =
+      add_job_command(app, choice, "resume", "Let a member that was stopped run again");
+  resume->add_option("--member", member, "Its name")->required();
+  resume->callback([&] { fmt::print("{}\n", resume_member(contact_job(choice), member.value())); });
 
   std::string drained;
   bool undo = false;
@@ -136,7 +147,8 @@ int run(int argc, char** argv) {
 
   std::string record;
   bool as_html = false;
-  CLI::App* report = app.add_subcommand("report", "Say what a run has lost, when and why");
+  CLI::App* report =
+      app.add_subcommand("report", "Say where a run's time went, and what it has lost");
   report->add_option("path", record, "A file of --events, or an ensemble's folder")->required();
   report->add_flag("--html", as_html, "Print one self-contained page, with a timeline")
       ->excludes(report->add_flag("--json", as_json, "Print JSON"));

@@ -41,9 +41,9 @@ struct TimeAccount {
   std::array<std::atomic<Time>, kUses> spent;
   // Of the waits: the part in which it polled, and then found that it still had to wait.
   std::atomic<Time> polled_in_vain;
-  // The rank that it has lately waited for most, and how far that one leads all others together.
+  // The rank that it has lately waited for most, and all its waits for whichever that was.
   std::atomic<Rank> awaited;
-  std::atomic<Time> lead;
+  std::atomic<Time> for_awaited;
 
   std::atomic<std::int64_t> step;    // the last that it offered or saved
   std::atomic<std::uint64_t> steps;  // by which that has risen in all

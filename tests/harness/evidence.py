@@ -68,7 +68,8 @@ def keep(evidence, folder):
 
 
 def _had_incident(texts):
-    return any('"job_' not in line for line in texts.get("events", "").splitlines())
+    lines = texts.get("events", "").splitlines()
+    return any('"job_' not in line and '"time_spent"' not in line for line in lines)
 
 
 def excerpt(evidence, commands=4, characters=3000):

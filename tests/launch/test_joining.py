@@ -34,7 +34,7 @@ def await_two_copies(tool, **settings):
 
 def machine_events(path):
     records = [json.loads(line) for line in path.read_text().splitlines()]
-    return [(each["event"], each["machine"]) for each in records if "machine" in each]
+    return [(each["event"], each["machine"]) for each in records if "machine_" in each["event"]]
 
 
 def states(tool, **settings):

@@ -51,7 +51,8 @@ def test_a_stopped_rank_is_named_and_is_an_event(mpi, tool, go):
     go.touch()
     Path("end").touch()
     job.wait()
-    start, *events, end = map(json.loads, Path("events").read_text().splitlines())
+    records = map(json.loads, Path("events").read_text().splitlines())
+    start, *events, end = (each for each in records if each["event"] != "time_spent")
     assert (start["event"], end["event"]) == ("job_started", "job_ended")
     assert [(event["event"], event["rank"], event.get("cause")) for event in events] == [
         ("rank_stopped", 3, "debugger"),

@@ -3,11 +3,11 @@
 #include <unistd.h>
 
 #include <fstream>
-#include <sstream>
 
 #include "base/affinity.hpp"
 #include "base/clock.hpp"
 #include "base/format.hpp"
+#include "base/kernel_times.hpp"
 #include "base/proc.hpp"
 #include "engine/local/control_groups.hpp"
 
@@ -52,19 +52,16 @@ std::optional<double> CoreMeter::rate(Counter counter, int subject, Time total) 
 }
 
 void CoreMeter::read_process(pid_t process, CoreReading& reading) {
-  clockid_t clock{};
-  timespec used{};
-  if (clock_getcpuclockid(process, &clock) != 0 || clock_gettime(clock, &used) != 0) return;
-  reading.used += rate(Counter::kUsed, process, used.tv_sec * 1s + Time(used.tv_nsec)).value_or(0);
+  if (const auto used = time_of_process(process))
+    reading.used += rate(Counter::kUsed, process, *used).value_or(0);
 }
 
 void CoreMeter::read_thread(const ThreadEntry& entry, CoreReading& reading) {
   const auto& [thread, folder] = entry;
-  std::int64_t running_ns = 0;
-  std::int64_t waiting_ns = 0;
-  if (!(std::ifstream(folder + "/schedstat") >> running_ns >> waiting_ns)) return;
-  const double waiting = rate(Counter::kWaiting, thread, Time(waiting_ns)).value_or(0);
-  const double running = rate(Counter::kRunning, thread, Time(running_ns)).value_or(0);
+  const std::optional<ThreadTimes> times = times_of_thread(folder);
+  if (!times) return;
+  const double waiting = rate(Counter::kWaiting, thread, times->ready).value_or(0);
+  const double running = rate(Counter::kRunning, thread, times->running).value_or(0);
   reading.running += running;
   reading.waiting += waiting;
   if (thread == getpid()) reading.stopped = share(overslept_, length_) - waiting - running;
@@ -72,25 +69,15 @@ void CoreMeter::read_thread(const ThreadEntry& entry, CoreReading& reading) {
 
 // Time that a hypervisor takes from a core is a wait which no thread counts.
 void CoreMeter::read_cores(CoreReading& reading) {
-  enum Field : std::uint8_t { kIdle = 3, kWaitsForDisk = 4, kStolen = 7 };
-  const Time tick = Time(1s) / sysconf(_SC_CLK_TCK);
   for (const int core : cores_) reading.cores |= std::uint64_t{1} << core % CoreReading::kBits;
-  std::ifstream table("/proc/stat");
-  std::string line;
-  std::getline(table, line);  // the sum
-  while (std::getline(table, line) && line.starts_with("cpu")) {
-    std::istringstream fields(line.substr(3));
-    int core = 0;
-    std::array<std::int64_t, kStolen + 1> ticks{};
-    fields >> core;
-    for (std::int64_t& each : ticks) fields >> each;
+  for (const auto& [core, times] : times_of_cores()) {
     const std::size_t bit = core % CoreReading::kBits;
     const bool is_own = cores_.contains(core);
     if (!is_own && (reading.cores >> bit & 1) != 0) continue;
-    const Time idle = (ticks[kIdle] + ticks[kWaitsForDisk]) * tick;
+    const Time idle = times.idle + times.for_disk;
     reading.busy[bit] += 1 - rate(Counter::kIdle, core, idle).value_or(1);
     if (!is_own) continue;
-    const double stolen = rate(Counter::kStolen, core, ticks[kStolen] * tick).value_or(0);
+    const double stolen = rate(Counter::kStolen, core, times.stolen).value_or(0);
     reading.waiting += stolen;
   }
 }

@@ -25,6 +25,7 @@ class RankPort final : public protocol::Outbox {
   void written(ContextId window) { mailbox_->written(window); }
   void end_watches() { mailbox_->end_watches(); }
   const wire::WaitNotice& wait_notice() const { return mailbox_->wait_notice; }
+  const wire::TimeAccount& time_account() const { return mailbox_->account; }
   const wire::Traffic<wire::Counter>& traffic() const { return mailbox_->traffic; }
   // Has the rank killed. What it has written still counts.
   void denounce() { corrupted_ = true; }

@@ -79,6 +79,7 @@ void Ensemble::begin() {
 }
 
 void Ensemble::ended(protocol::AttemptId id, const protocol::AttemptResult& result) {
+  holds_.ended(id, result);
   scheduler_->ended(id, result);
   const ensemble::Member& member = scheduler_->history().members[id.member];
   const ensemble::Attempt& attempt = member.attempts.back();
@@ -248,10 +249,10 @@ void Ensemble::finish(Json& outcome, bool was_concluded) {
   const bool is_unrecorded = outcome.value("reason", "").starts_with(files_->path_of("") + "/");
   if (!is_behind && !is_unrecorded && recorder_->trouble().empty())
     outcome["summary"] = describe_end(scheduler_->history());
-  if (!outcome.at("first_live")) return;
-  log_run(status);
-  recorder_->is_idle(kTimeForLastRecords);
-  claim_.release();
+  const bool is_first = outcome.at("first_live");
+  if (is_first) log_run(status);
+  recorder_->is_idle(kTimeForLastRecords);  // every machine has just logged its time
+  if (is_first) claim_.release();
 }
 
 }  // namespace tidelock::launch

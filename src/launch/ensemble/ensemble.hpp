@@ -23,7 +23,10 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   Ensemble(const Plan& plan, MachineId self, const Say& say);
   void begin();
 
-  void started(const protocol::AttemptStart& start) override { scheduler_->started(start); }
+  void started(const protocol::AttemptStart& start) override {
+    holds_.started(start.id);
+    scheduler_->started(start);
+  }
   void ended(protocol::AttemptId id, const protocol::AttemptResult& result) override;
   void set_leading(bool leading) override { scheduler_->set_leading(leading); }
   std::vector<protocol::AttemptStart> next(
@@ -35,6 +38,12 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   std::string member_name(std::uint32_t member) const {
     return scheduler_->history().members.at(member).name;
   }
+
+  const ensemble::History& history() const { return scheduler_->history(); }
+  const ensemble::Holds& holds() const override { return holds_; }
+  // member_orders.cpp has these two.
+  Json take_order(const Json& request);
+  Strings held_members() const;
 
   // An answer, which comes once, must end the job at once.
   std::optional<Ending> tick(Time now);
@@ -52,6 +61,7 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   std::string machine_name(MachineId machine) const override {
     return machine < plan_.hosts.size() ? plan_.hosts[machine].name : "";  // it is being added
   }
+  bool is_held(std::uint32_t member) const override { return holds_.is_held(member); }
   void record_all(const ensemble::History& history) override { recorder_->record_all(history); }
   void record(const ensemble::Member& member) override;
   bool has_recorded_all() const override { return recorder_->is_idle(); }
@@ -70,6 +80,7 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   Recorder* recorder_ = nullptr;
   FolderClaim claim_;
   std::optional<ensemble::Scheduler> scheduler_;
+  ensemble::Holds holds_;
   RunningClock clock_{read_clock, 1s};
   FolderWatch watch_{plan_, self_};
   // Attempts that succeeded here. The leader has until the look after next to record them.

@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "base/format.hpp"
 #include "launch/ensemble/ensemble.hpp"
+#include "launch/machine/accountant.hpp"
 #include "launch/watch/health_words.hpp"
 #include "launch/watch/words.hpp"
 
@@ -43,21 +44,11 @@ Json describe(const protocol::TargetSnapshot& target) {
           {"reports", reports}};
 }
 
-Json describe(const protocol::CheckpointSnapshot& checkpoint) {
-  return {{"name", checkpoint.name},
-          {"step", checkpoint.step},
-          {"copies", checkpoint.copies},
-          {"seconds", to_seconds(checkpoint.age)},
-          {"segments", checkpoint.segments},
-          {"bytes", checkpoint.bytes},
-          {"on_disk", name_of(checkpoint.on_disk)}};
-}
-
 }  // namespace
 
 AdminDesk::AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine,
                      engine::Poller& poller, RankProcesses& ranks, Channel& agent,
-                     Ensemble* ensemble)
+                     Ensemble* ensemble, Accountant& accountant)
     : plan_(plan),
       job_id_(plan.job_id()),
       self_(self),
@@ -66,6 +57,7 @@ AdminDesk::AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine,
       ranks_(ranks),
       agent_(agent),
       ensemble_(ensemble),
+      accountant_(accountant),
       started_(read_clock() - from_seconds(plan.age_s)) {}
 
 void AdminDesk::admit(Fd connection) {
@@ -130,6 +122,10 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
   if (type == "add") return add(request);
   if (type == "plan") return {{"plan", plan_}, {"self", self_}, {"seconds", seconds_run()}};
   if (type == "try_folder" && ensemble_ != nullptr) return {{"syncs", ensemble_->try_folder()}};
+  if (type == "member") {
+    return ensemble_ != nullptr ? ensemble_->take_order(request)
+                                : Json{{"error", "only a run of tidelock ensemble has members"}};
+  }
   if (type == "follow") {
     orders_.push_back(request);  // from the launcher of another share
     return Json::object();
@@ -183,11 +179,13 @@ Json AdminDesk::describe_job() const {
           {"machine_of", machines_of(0, plan_.has_attempts() ? 0 : directory.ranks())},
           {"teams", directory.start().teams.count},
           {"attempts", attempts},
+          {"held_members", ensemble_ != nullptr ? ensemble_->held_members() : Strings{}},
           {"failed_ranks", snapshot.failed_ranks}};
 }
 
 Json AdminDesk::describe_rank(const RankProcesses::View& view) const {
   Json rank{{"rank", view.rank}, {"pid", view.pid}, {"state", "running"}};
+  rank["shares"] = shares_of(accountant_.recent_of(view.rank));
   const wire::WaitNotice& notice = engine_.wait_notice(view.rank);
   const wire::Activity activity = notice.activity;
   if (view.halt != Halt::kNone) {
@@ -211,6 +209,7 @@ Json AdminDesk::describe_rank(const RankProcesses::View& view) const {
 }
 
 Json AdminDesk::describe_machine() const {
+  const Json books = accountant_.describe();
   Json ranks = Json::array();
   for (const RankProcesses::View& view : ranks_.views()) ranks.push_back(describe_rank(view));
   const protocol::Snapshot snapshot = engine_.snapshot();
@@ -218,12 +217,13 @@ Json AdminDesk::describe_machine() const {
   for (const protocol::TargetSnapshot& target : snapshot.targets) locks.push_back(describe(target));
   Json checkpoints = Json::array();
   for (const protocol::CheckpointSnapshot& each : snapshot.checkpoints)
-    checkpoints.push_back(describe(each));
+    checkpoints.push_back(describe_checkpoint(each));
   const protocol::Counters& counters = snapshot.counters;
   const auto traffic = engine_.traffic();
   return {{"seconds", to_seconds(read_clock() - started_)},
           {"ranks", ranks},
           {"ended", ranks_.ended()},
+          {"books", books},
           {"locks", locks},
           {"checkpoints", checkpoints},
           {"totals",

@@ -10,13 +10,14 @@
 
 namespace tidelock::launch {
 
+class Accountant;
 class Ensemble;
 
 class AdminDesk {
  public:
   // `ensemble` is null in any other job.
   AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine, engine::Poller& poller,
-            RankProcesses& ranks, Channel& agent, Ensemble* ensemble);
+            RankProcesses& ranks, Channel& agent, Ensemble* ensemble, Accountant& accountant);
 
   void admit(Fd connection);
   void tick(Time now);
@@ -58,6 +59,7 @@ class AdminDesk {
   RankProcesses& ranks_;
   Channel& agent_;
   Ensemble* ensemble_;
+  Accountant& accountant_;
   Time started_;
   RunningClock clock_{read_clock, kBeatInterval};
   std::list<Visitor> visitors_;

@@ -440,6 +440,9 @@ void Attempts::watch(WorldId world, const Attempt& attempt) {
   const double limit = options_.attempt_timeout_s;
   if (is_closed_) {
     engine_->stop_attempt(world, AttemptCause::kStopped, host + " had SIGTERM");
+  } else if (share_->holds().must_stop(
+                 protocol::AttemptId::of(engine_->directory().world(world)))) {
+    engine_->stop_attempt(world, AttemptCause::kStopped, protocol::ensemble::Holds::kReason);
   } else if (health.draining) {
     engine_->stop_attempt(world, AttemptCause::kDrained, host + " is draining");
   } else if (health.slowness && attempt.leaves_slow) {

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "launch/system/text.hpp"
-#include "protocol/attempt.hpp"
+#include "protocol/ensemble/holds.hpp"
 
 namespace tidelock::launch {
 
@@ -24,6 +24,7 @@ class EnsembleShare : public protocol::AttemptScheduler {
 
   // Right after started(), on each machine that has ranks of it.
   virtual AttemptSetup setup(protocol::AttemptId id) = 0;
+  virtual const protocol::ensemble::Holds& holds() const = 0;
 };
 
 }  // namespace tidelock::launch

@@ -9,6 +9,7 @@
 #include "engine/net/roll_call.hpp"
 #include "launch/ensemble/ensemble.hpp"
 #include "launch/folder/checkpoint_folder.hpp"
+#include "launch/machine/accountant.hpp"
 #include "launch/machine/admin_desk.hpp"
 #include "launch/machine/attempts.hpp"
 #include "launch/machine/event_recorder.hpp"
@@ -65,6 +66,7 @@ class MachineSupervisor final : public engine::Supervisor {
                if (attempts_) attempts_->rank_moved(rank, pid);
                if (teams_ && pid == 0) teams_->rank_ended(rank);
                agent_.send("process", {{"rank", rank}, {"pid", pid}});
+               accountant_.rank_moved(rank, pid);
                tell_of_children();
                if (pid == 0) hold_end(rank);
              },
@@ -85,7 +87,10 @@ class MachineSupervisor final : public engine::Supervisor {
   void start(engine::Engine& engine) override {
     engine_ = &engine;
     events_.start(engine.directory());
-    desk_.emplace(plan_, self_, engine, poller_, ranks_, agent_, ensemble_);
+    accountant_.start(engine, teams_                 ? &teams_->history()
+                              : ensemble_ != nullptr ? &ensemble_->history()
+                                                     : nullptr);
+    desk_.emplace(plan_, self_, engine, poller_, ranks_, agent_, ensemble_, accountant_);
     engine.poller().watch(poller_.fd(), EPOLLIN, [this](std::uint32_t) {
       if (poller_.wait(0s)) poller_.dispatch();
     });
@@ -103,6 +108,7 @@ class MachineSupervisor final : public engine::Supervisor {
 
   void tick() override {
     const Time now = read_clock();
+    accountant_.tick(now);
     ranks_.tick(now);
     if (attempts_) attempts_->tick();
     if (teams_) teams_->tick();
@@ -139,10 +145,12 @@ class MachineSupervisor final : public engine::Supervisor {
   }
   void kill_rank(Rank rank) override { ranks_.kill_rank(rank); }
   void world_started(WorldId world) override {
+    accountant_.world_started(world);
     events_.world_started(world);
     send_events();  // before its ranks can do anything
   }
   void world_ended(WorldId world) override {
+    accountant_.world_ended(world);
     events_.world_ended(world);
     const WorldEntry& entry = engine_->directory().world(world);
     if (plan_.has_attempts()) ranks_.forget_ended(entry.first, entry.end);
@@ -228,6 +236,8 @@ class MachineSupervisor final : public engine::Supervisor {
   }
 
   void finish(const protocol::Verdict& verdict) {
+    accountant_.finish();
+    send_events();
     Json outcome = events_.outcome(verdict);
     if (plan_.has_attempts())
       outcome["failed_ranks"] = Json::array();  // each attempt has had its own end
@@ -298,6 +308,7 @@ class MachineSupervisor final : public engine::Supervisor {
 
   void send_events() {
     Json records = events_.take();
+    accountant_.take_records(records);
     if (ensemble_ != nullptr) ensemble_->exchange_events(records);
     if (records.empty() || agent_.unsent_bytes() > kMostUnsentBytes) return;
     agent_.send("events", {{"records", std::move(records)}});
@@ -316,6 +327,7 @@ class MachineSupervisor final : public engine::Supervisor {
   RankProcesses ranks_;
   std::shared_ptr<const LaterRanks> later_;
   EventRecorder events_;
+  Accountant accountant_{plan_, self_};
   std::optional<AdminDesk> desk_;
   std::optional<Attempts> attempts_;
   std::optional<TeamAttempts> teams_;

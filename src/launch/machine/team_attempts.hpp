@@ -19,6 +19,7 @@ class TeamAttempts final : public protocol::AttemptHost, protocol::ensemble::Sch
 
   void start(engine::Engine& engine);
   void tick();
+  const protocol::ensemble::History& history() const { return scheduler_.history(); }
   // The agent has had SIGTERM. That is for this host alone, unless stop() follows.
   void expect_close();
   // The ranks here have had it too, or are about to.

@@ -28,7 +28,20 @@ std::optional<Event> parse(std::string_view text) try {
               .command = record.value("command", Strings{}),
               .size = record.value("size", Rank{0}),
               .machines = record.value("machines", Strings{}),
-              .folder = record.value("folder", "")};
+              .folder = record.value("folder", ""),
+              .group = group_of(record),
+              .attempt = record.value("attempt", 0U),
+              .bytes = record.value("bytes", 0.0),
+              .pause = record.value("pause", 0.0),
+              .seconds_lost = record.value("seconds_lost", 0.0),
+              .is_estimate = record.value("estimated", false),
+              .spent = record.value("spent", Spent{}),
+              .crews = record.value("crews", std::vector<Crew>{}),
+              .unsaved = record.value("unsaved", Json()),
+              .checkpoints = record.value("checkpoints", Json())};
+  if (record.contains("team")) event.team = record["team"].get<std::uint32_t>();
+  if (record.contains("step")) event.step = record["step"].get<std::int64_t>();
+  if (record.contains("steps_lost")) event.steps_lost = record["steps_lost"].get<std::uint64_t>();
   if (record.contains("machine")) event.machine = record["machine"].get<MachineId>();
   if (record.contains("rank")) event.ranks.push_back(record["rank"]);
   if (event.seconds < 0 || event.time < event.seconds || event.time > kLatestTime) return {};

@@ -5,6 +5,7 @@
 
 #include "base/ids.hpp"
 #include "launch/system/text.hpp"
+#include "launch/watch/time_spent.hpp"
 
 namespace tidelock::launch {
 
@@ -27,6 +28,20 @@ struct Event {
   Rank size = 0;
   Strings machines;
   std::string folder;
+
+  std::optional<std::uint32_t> team;
+  std::string group;  // "team 3" or "member a"
+  std::uint32_t attempt = 0;
+  std::optional<std::int64_t> step;
+  double bytes = 0;
+  double pause = 0;
+  double seconds_lost = 0;
+  std::optional<std::uint64_t> steps_lost;
+  bool is_estimate = false;
+  Spent spent;
+  std::vector<Crew> crews;
+  Json unsaved;
+  Json checkpoints;
 };
 
 struct EventList {

@@ -83,7 +83,7 @@ class JobReader {
     } else if (event.kind.starts_with("machine_")) {
       Machine& machine = machines_[{event.host, event.machine}];
       if (!machine.has_gone) take_news_of(machine, event);
-    } else {
+    } else if (!history_.time.take(number_, event)) {
       ++history_.other_events[event.kind];
     }
   }

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "launch/report/event_files.hpp"
+#include "launch/report/time_history.hpp"
 
 namespace tidelock::launch {
 
@@ -46,6 +46,7 @@ struct EventHistory {
   std::vector<Incident> aborts;
   std::vector<Spell> slow;
   std::vector<Spell> unreachable;
+  TimeHistory time;
   std::map<std::string, std::size_t> other_events;  // how many of each kind
 };
 

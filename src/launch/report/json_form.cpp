@@ -1,7 +1,7 @@
 // A report for other programs.
 
 #include "launch/link/json.hpp"
-#include "launch/report/report.hpp"
+#include "launch/report/time_parts.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -65,16 +65,17 @@ std::string report_as_json(const Report& report) {
                 {"cause", or_null(each.cause)},
                 {"reason", each.reason}};
   };
-  const Json all{{"jobs", list_of(history.jobs, describe_job)},
-                 {"losses", list_of(history.losses, describe_incident)},
-                 {"aborts", list_of(history.aborts, describe_incident)},
-                 {"slow_machines", list_of(history.slow, describe_spell)},
-                 {"unreachable_machines", list_of(history.unreachable, describe_spell)},
-                 {"other_events", history.other_events},
-                 {"damaged_lines", report.damaged_lines},
-                 {"members", list_of(report.ensemble.members, describe_member)},
-                 {"core_hours", report.core_hours()},
-                 {"core_hours_lost", report.core_hours_lost()}};
+  Json all{{"jobs", list_of(history.jobs, describe_job)},
+           {"losses", list_of(history.losses, describe_incident)},
+           {"aborts", list_of(history.aborts, describe_incident)},
+           {"slow_machines", list_of(history.slow, describe_spell)},
+           {"unreachable_machines", list_of(history.unreachable, describe_spell)},
+           {"other_events", history.other_events},
+           {"damaged_lines", report.damaged_lines},
+           {"members", list_of(report.ensemble.members, describe_member)},
+           {"core_hours", report.core_hours()},
+           {"core_hours_lost", report.core_hours_lost()}};
+  all.update(time_as_json(report));
   return to_text(all, 2) + "\n";
 }
 

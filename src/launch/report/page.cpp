@@ -32,19 +32,27 @@ th:last-child { width: 100% }
 svg { min-width: 800px; font-size: 12px }
 text { fill: currentColor }
 line { stroke: #8885 }
-rect { fill: var(--colour) }
+rect, path { fill: var(--colour) }
 figcaption span { margin-right: 1.2em; font-size: .85em; white-space: nowrap;
                   border-left: 1em solid var(--colour); padding-left: .4em }
 .job { --colour: #8a8f98 } .gap { --colour: #8883 } .done { --colour: #0072b2 }
 .running { --colour: #8ecdf0 } .lost { --colour: #d5301a } .own { --colour: #a349a4 }
 .moved { --colour: #009e73 } .slow { --colour: #e69f00 } .silent { --colour: #f2a9a0 }
+.computing { --colour: #2f7fb8 } .waiting { --colour: #d3d7dd } .waiting_for_core { --colour: #8d8674 }
+.saving, .save { --colour: #e3c01c } .recovering { --colour: #cc79a7 }
 </style>
 )";
+
+constexpr std::string_view kKinds = R"(<figcaption>
+<span class="computing">computing</span> <span class="waiting">waiting in MPI</span>
+<span class="waiting_for_core">waiting for a core</span> <span class="saving">saving</span>
+<span class="recovering">recovering</span>
+</figcaption>)";
 
 constexpr std::string_view kLegend = R"(<figcaption>
 <span class="done">done</span> <span class="running">running</span>
 <span class="lost">lost, killed or stalled</span> <span class="own">the model's own failure</span>
-<span class="moved">stopped or drained</span> <span class="slow">slow</span>
+<span class="moved">stopped or moved</span> <span class="slow">slow</span>
 <span class="silent">unreachable</span>
 </figcaption>)";
 
@@ -81,9 +89,13 @@ std::string report_as_html(const Report& report) {
   for (const std::string& line : summary_of(report))
     html += formatted("<p>{}</p>\n", html_text(line));
   if (const std::string timeline = timeline_of(report); !timeline.empty()) {
-    html += formatted("<h2>Timeline ({})</h2>\n<figure>{}\n{}</figure>\n",
-                      html_text(local_time(report.as_of, "%Z")), kLegend, timeline);
+    html += formatted("<h2>Timeline ({})</h2>\n<figure>{}{}\n{}</figure>\n",
+                      html_text(local_time(report.as_of, "%Z")),
+                      report.history.time.machines.empty() ? "" : kKinds, kLegend, timeline);
   }
+  if (const std::string shares = group_shares_of(report); !shares.empty())
+    html +=
+        formatted("<h2>Shares over the whole run</h2>\n<figure>{}\n{}</figure>\n", kKinds, shares);
   for (const ReportTable& table : tables_of(report)) html += html_table(table);
   return html + "</html>\n";
 }

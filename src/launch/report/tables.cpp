@@ -5,6 +5,7 @@
 
 #include "base/format.hpp"
 #include "launch/link/json.hpp"
+#include "launch/report/time_parts.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch {
@@ -115,6 +116,7 @@ Strings summary_of(const Report& report) {
     lines.push_back(formatted("Job {}: {}, on {}, {}", job.id, command_line(job.command),
                               counted(job.machines.size(), "machine"), kind));
   }
+  for (std::string& line : time_summary(report)) lines.push_back(std::move(line));
   if (!report.history.other_events.empty())
     lines.push_back("Other events: " + list_counts(report.history.other_events));
   if (report.damaged_lines > 0) {
@@ -134,6 +136,7 @@ std::vector<ReportTable> tables_of(const Report& report) {
   add_if_any(spell_table("Unreachable machines", history.unreachable));
   add_if_any(incident_table("Aborts", history.aborts));
   add_if_any(member_table(report));
+  for (ReportTable& table : time_tables(report)) tables.push_back(std::move(table));
   return tables;
 }
 
@@ -143,12 +146,6 @@ std::string local_time(double seconds, const char* format) {
   localtime_r(&time, &parts);
   std::array<char, 64> text{};
   return {text.data(), std::strftime(text.data(), text.size(), format, &parts)};
-}
-
-std::string describe_duration(double seconds) {
-  if (seconds < 120) return formatted("{:.1f} s", std::max(seconds, 0.0));
-  return seconds < 7200 ? formatted("{:.1f} min", seconds / 60)
-                        : formatted("{:.1f} h", seconds / 3600);
 }
 
 std::string describe_incident(const EventHistory::Incident& incident) {

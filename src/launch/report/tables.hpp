@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launch/report/report.hpp"
+#include "launch/watch/time_spent.hpp"
 
 namespace tidelock::launch {
 
@@ -17,7 +18,6 @@ std::vector<ReportTable> tables_of(const Report& report);
 
 // In the reader's time zone, in a format of strftime().
 std::string local_time(double seconds, const char* format = "%F %T");
-std::string describe_duration(double seconds);
 std::string describe_incident(const EventHistory::Incident& incident);
 std::string describe_end(const ensemble::Attempt& attempt);
 

@@ -5,7 +5,8 @@
 
 #include "base/format.hpp"
 #include "launch/report/page.hpp"
-#include "launch/report/tables.hpp"
+#include "launch/report/time_parts.hpp"
+#include "launch/tool/holdups.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch {
@@ -26,17 +27,22 @@ struct Bar {
   std::string_view style;
   std::string title;
 
-  bool is_trouble() const { return style == "lost" || style == "own" || style == "slow"; }
+  bool is_trouble() const {
+    return style == "lost" || style == "own" || style == "slow" || style == "moved";
+  }
 };
 
 struct Row {
   std::string label;
   std::vector<Bar> bars;
+  // Drawn behind the bars: how the ranks' time was shared out between each two samples.
+  std::vector<std::vector<TimeHistory::Sample>> series;
 };
 
 struct Panel {
   const char* title;
   std::vector<Row> rows;
+  double row_height = kRowHeight;
 };
 
 struct Box {
@@ -62,6 +68,8 @@ class Axis {
       for (const Row& row : panel.rows) {
         for (const Bar& bar : row.bars)
           busy.push_back({bar.start, std::max(bar.end, bar.start + 0.001)});
+        for (const auto& samples : row.series)
+          busy.push_back({samples.front().time, samples.back().time + 0.001});
       }
     }
     std::ranges::sort(busy, {}, &Stretch::start);
@@ -151,6 +159,79 @@ Panel job_panel(const Report& report) {
   return {"Jobs", row.bars.empty() ? std::vector<Row>{} : std::vector{row}};
 }
 
+Panel whole_panel(const Report& report) {
+  constexpr int kSamples = 150;
+  constexpr double kHeight = 110;
+  std::vector<std::vector<const TimeHistory::Machine*>> by_job(report.history.jobs.size());
+  for (const auto& [key, machine] : report.history.time.machines)
+    by_job[machine.job].push_back(&machine);
+  Row row{"all ranks"};
+  for (const auto& machines : by_job) {
+    if (machines.empty()) continue;
+    double start = HUGE_VAL;
+    double end = 0;
+    for (const TimeHistory::Machine* machine : machines) {
+      start = std::min(start, machine->samples.front().time);
+      end = std::max(end, machine->samples.back().time);
+    }
+    auto& samples = row.series.emplace_back();
+    for (int n = 0; n <= kSamples; ++n) {
+      TimeHistory::Sample& sum = samples.emplace_back();
+      sum.time = start + (end - start) * n / kSamples;
+      for (const auto* machine : machines) sum.spent.add(machine->spent_until(sum.time));
+    }
+  }
+  return {"Where the time went", row.series.empty() ? std::vector<Row>{} : std::vector{row},
+          kHeight};
+}
+
+// Events that would be drawn in the same place share a bar.
+Row event_row(const Report& report, const std::vector<TimeHistory::Entry>& entries,
+              const char* noun, const auto& make_bar) {
+  Row row{formatted("{}s", noun)};
+  double seconds = 0;
+  for (const EventHistory::Job& job : report.history.jobs) seconds += job.last_record - job.start;
+  std::size_t together = 0;
+  double first = 0;
+  for (const auto& [job, event] : entries) {
+    if (together == 0 || event.time - first > seconds / kWidth) {
+      row.bars.push_back(make_bar(event));
+      first = event.time;
+      together = 1;
+    } else {
+      row.bars.back().title = counted(++together, noun);
+    }
+  }
+  return row;
+}
+
+bool is_move(const std::string& cause) {
+  return cause == "drained" || cause == "slow" || cause == "moved";
+}
+
+Panel event_panel(const Report& report) {
+  const TimeHistory& time = report.history.time;
+  Panel panel{"Saves, restarts and moves"};
+  panel.rows.push_back(event_row(report, time.saves, "save", [](const Event& save) {
+    return Bar{
+        save.time, save.time, "save",
+        formatted("{}, step {}: {:.1f} MB, paused {:.0f} ms, safe after {:.0f} ms", save.name,
+                  save.step.value_or(0), save.bytes / 1e6, save.pause * 1000, save.seconds * 1000)};
+  }));
+  for (const bool moves : {false, true}) {
+    std::vector<TimeHistory::Entry> entries;
+    std::ranges::copy_if(time.restarts, std::back_inserter(entries),
+                         [=](const auto& each) { return is_move(each.event.cause) == moves; });
+    panel.rows.push_back(
+        event_row(report, entries, moves ? "move" : "restart", [=](const Event& each) {
+          return Bar{each.time - each.seconds, each.time, moves ? "moved" : "lost",
+                     describe_restart(each)};
+        }));
+  }
+  std::erase_if(panel.rows, [](const Row& row) { return row.bars.empty(); });
+  return panel;
+}
+
 Panel machine_panel(const Report& report) {
   const EventHistory& history = report.history;
   std::map<std::string, std::vector<Bar>> by_host;
@@ -171,9 +252,15 @@ Panel machine_panel(const Report& report) {
     add_spell(spell, "silent", "unreachable");
   for (const EventHistory::Incident& abort : history.aborts) add_incident(abort, "own");
   for (const EventHistory::Incident& loss : history.losses) add_incident(loss, "lost");
-  Panel panel{"Machines in trouble"};
-  for (auto& [host, bars] : by_host) panel.rows.push_back({host, std::move(bars)});
-  std::ranges::stable_sort(panel.rows, {}, [](const Row& row) { return row.label.size(); });
+  std::map<std::string, Row, decltype(&comes_before)> rows(comes_before);
+  for (auto& [host, bars] : by_host) rows[host] = {host, std::move(bars)};
+  for (const auto& [key, machine] : history.time.machines) {
+    if (machine.last.spent.total() <= 0) continue;
+    rows[machine.host].label = machine.host;
+    rows[machine.host].series.push_back(machine.samples);
+  }
+  Panel panel{history.time.machines.empty() ? "Machines in trouble" : "Machines"};
+  for (auto& [host, row] : rows) panel.rows.push_back(std::move(row));
   return panel;
 }
 
@@ -200,6 +287,56 @@ Panel member_panel(const Report& report) {
   return panel;
 }
 
+Panel team_panel(const Report& report) {
+  Panel panel{"Teams"};
+  for (const auto& [key, attempt] : report.history.time.attempts) {
+    const std::string label = formatted("team {}", std::get<0>(key));
+    if (panel.rows.empty() || panel.rows.back().label != label) panel.rows.push_back({label});
+    const std::string cause = attempt.end ? attempt.end->cause : "running";
+    const double end =
+        attempt.end ? attempt.end->time : last_sign_of(report, report.history.jobs[attempt.job]);
+    const std::string title =
+        formatted("{}, attempt {}: {}", label, std::get<2>(key),
+                  attempt.end && !attempt.end->reason.empty() ? attempt.end->reason : cause);
+    std::vector<Bar>& bars = panel.rows.back().bars;
+    bars.push_back({attempt.start, end, cause == "done" ? "done" : "running", title});
+    if (cause == "done" || cause == "running") continue;
+    bars.push_back({end, end,
+                    is_move(cause) || cause == "stopped" ? "moved"
+                    : cause == "program"                 ? "own"
+                                                         : "lost",
+                    title});
+  }
+  return panel;
+}
+
+// Waiting is the background, and so comes last.
+auto kinds_as_drawn() {
+  auto kinds = Spent::kKinds;
+  std::stable_partition(kinds.begin(), kinds.end(), [](auto kind) { return kind.seconds != &Spent::waiting; });
+  return kinds;
+}
+
+// One shape for each kind, piled up from the bottom.
+std::string draw_series(const Row& row, const std::vector<TimeHistory::Sample>& samples,
+                        const Axis& axis, double top, double height) {
+  std::vector<double> levels(samples.size());
+  std::string svg;
+  for (const Spent::Kind& kind : kinds_as_drawn()) {
+    if (samples.back().spent.share(kind.seconds) <= 0) continue;
+    std::string path = formatted("M{:.1f} {:.1f}", axis.x_of(samples[0].time), top + height);
+    for (std::size_t i = 1; i < samples.size(); ++i) {
+      levels[i] += std::max((samples[i].spent - samples[i - 1].spent).share(kind.seconds), 0.0);
+      path += formatted("V{:.1f}H{:.1f}", top + height * (1 - std::min(levels[i], 1.0)),
+                        axis.x_of(samples[i].time));
+    }
+    svg.insert(0,
+               formatted("<path class=\"{}\" d=\"{}V{:.1f}z\"/>", kind.name, path, top + height));
+  }
+  return formatted("<g><title>{}: {}</title>{}</g>\n", html_text(row.label),
+                   describe_shares(samples.back().spent), svg);
+}
+
 // Names that are made from parameters may differ at either end.
 std::string shortened(const std::string& label) {
   constexpr std::size_t kKept = 9;
@@ -220,7 +357,7 @@ std::string draw_panel(const Panel& panel, const Axis& axis, double& y) {
       formatted("<text y=\"{:.0f}\" font-weight=\"600\">{}</text>\n", y - 5, panel.title);
   std::string on_top;
   const double height =
-      std::min(kRowHeight, kTallestPanel / static_cast<double>(panel.rows.size()));
+      std::min(panel.row_height, kTallestPanel / static_cast<double>(panel.rows.size()));
   std::size_t labelled = 1;
   for (int n = 0; static_cast<double>(labelled) * height < kLabelHeight; ++n)
     labelled *= n % 2 == 0 ? 5 : 2;
@@ -230,9 +367,14 @@ std::string draw_panel(const Panel& panel, const Axis& axis, double& y) {
       svg += formatted("<text x=\"{}\" y=\"{:.1f}\" text-anchor=\"end\">{}</text>\n", kLeft - 8,
                        middle + 4, html_text(shortened(panel.rows[i].label)));
     }
+    const double full = height > 4 ? height - std::min(height * 0.2, 4.0) : height;
+    for (const auto& samples : panel.rows[i].series)
+      svg += draw_series(panel.rows[i], samples, axis, middle - full / 2, full);
     for (const Bar& bar : panel.rows[i].bars) {
-      const double least = bar.is_trouble() ? kSmallestTrouble : 0.5;
-      const double thickness = std::max(height > 4 ? height * 0.8 : height, least);
+      const double least = bar.is_trouble() ? kSmallestTrouble : bar.style == "save" ? 1.5 : 0.5;
+      // A spell leaves most of its machine's shares to be seen.
+      const bool is_band = !panel.rows[i].series.empty() && bar.style == "slow";
+      const double thickness = std::max(is_band ? full / 4 : full, least);
       const double x = axis.x_of(bar.start);
       const Box box{x, middle - thickness / 2, std::max(axis.x_of(bar.end) - x, least), thickness};
       (bar.is_trouble() ? on_top : svg) += rectangle(box, bar.style, bar.title);
@@ -241,18 +383,41 @@ std::string draw_panel(const Panel& panel, const Axis& axis, double& y) {
   return svg + on_top;
 }
 
+std::string picture(const char* label, const std::string& drawn, double bottom) {
+  return formatted("<svg viewBox=\"0 0 {} {:.0f}\" role=\"img\" aria-label=\"{}\">\n{}</svg>",
+                   kLeft + kWidth + 40, bottom + 8, label, drawn);
+}
+
 }  // namespace
 
 std::string timeline_of(const Report& report) {
-  const std::vector panels{job_panel(report), machine_panel(report), member_panel(report)};
+  const std::vector panels{job_panel(report),     whole_panel(report), event_panel(report),
+                           machine_panel(report), team_panel(report),  member_panel(report)};
   const Axis axis(panels);
   if (axis.empty()) return "";
   double y = kTop;
   std::string drawn;
   for (const Panel& panel : panels) drawn += draw_panel(panel, axis, y);
-  return formatted(
-      "<svg viewBox=\"0 0 {} {:.0f}\" role=\"img\" aria-label=\"timeline\">\n{}{}</svg>",
-      kLeft + kWidth + 40, y + 8, axis.draw(y + 4), drawn);
+  return picture("timeline", axis.draw(y + 4) + drawn, y);
+}
+
+std::string group_shares_of(const Report& report) {
+  Panel panel{""};
+  for (const Crew& sum : sum_by_group(report.history.time.crews_of({}))) {
+    Row& row = panel.rows.emplace_back(Row{sum.group});
+    const std::string title = formatted("{}: {}", sum.group, describe_shares(sum.spent));
+    double start = 0;
+    for (const Spent::Kind& kind : kinds_as_drawn()) {
+      const double share = sum.spent.share(kind.seconds);
+      if (share > 0) row.bars.push_back({start, start + share, kind.name, title});
+      start += share;
+    }
+  }
+  const Axis axis({panel});
+  if (axis.empty()) return "";
+  double y = -kRowHeight;
+  const std::string drawn = draw_panel(panel, axis, y);
+  return picture("shares", drawn, y);
 }
 
 }  // namespace tidelock::launch

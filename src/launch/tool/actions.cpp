@@ -2,6 +2,7 @@
 
 #include "base/format.hpp"
 #include "launch/link/survey.hpp"
+#include "launch/watch/printable.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch {
@@ -50,7 +51,39 @@ void give_order(const Contact& contact, const std::vector<MachineId>& machines, 
       formatted("cannot ask {}: {}", name_in(contact.job, machines[0]), first.trouble()), 1);
 }
 
+// Any machine may come to lead, so all are told. Returns whether one of them held the member back.
+bool order_for_member(const Contact& contact, const std::string& member, const char* order) {
+  const std::vector<MachineId> machines = contact.machines_in({"live", "unreachable"});
+  engine::Poller poller;
+  Survey survey(poller, contact.key, contact.callees(machines));
+  survey.ask("member", {{"member", member}, {"order", order}});
+  survey.wait_through_queues(kAnswerWithin);
+  bool was_held = false;
+  std::size_t heard = 0;
+  for (const Survey::Respondent& each : survey.respondents()) {
+    if (each.answers.empty()) continue;
+    if (each.answers[0].contains("error")) throw UserError(printable(each.answers[0]["error"]), 1);
+    was_held |= each.answers[0].at("was_held").get<bool>();
+    ++heard;
+  }
+  if (2 * heard <= machines.size())
+    throw UserError("most of the run's machines did not answer; give the order again", 1);
+  return was_held;
+}
+
 }  // namespace
+
+std::string stop_member(const Contact& contact, const std::string& member) {
+  order_for_member(contact, member, "stop");
+  return formatted("member {} is stopped and held back", printable(member));
+}
+
+std::string resume_member(const Contact& contact, const std::string& member) {
+  if (!order_for_member(contact, member, "spare"))
+    return formatted("member {} was not held back", printable(member));
+  order_for_member(contact, member, "resume");
+  return formatted("member {} is resumed", printable(member));
+}
 
 // Every machine is told directly, since a cut may keep them from telling each other.
 std::string stop_job(const Contact& contact) {

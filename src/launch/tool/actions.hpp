@@ -13,6 +13,9 @@ struct Fault {
 };
 
 std::string stop_job(const Contact& contact);
+// For a member of an ensemble.
+std::string stop_member(const Contact& contact, const std::string& member);
+std::string resume_member(const Contact& contact, const std::string& member);
 std::string inject_fault(const Contact& contact, const Fault& fault);
 // `host` is a machine's name or number.
 std::string drain_machine(const Contact& contact, const std::string& host, bool undo);

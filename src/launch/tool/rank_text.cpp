@@ -106,8 +106,10 @@ std::string rank_summary(const Json& status) {
     }
   }
   const std::vector<Rank> spares = ranks_in(status.at("rank_states"), {"spare"});
-  return (attempts.empty() ? "" : "Attempts:\n" + attempts) + section("Stopped ranks", stopped) +
-         section("Long waits", stalls) +
+  const Strings held = status.at("held_members");
+  return (attempts.empty() ? "" : "Attempts:\n" + attempts) +
+         (held.empty() ? "" : formatted("Members held back: {}\n", printable(list_names(held)))) +
+         section("Stopped ranks", stopped) + section("Long waits", stalls) +
          (spares.empty() ? "" : formatted("Spares: {}\n", list_ranks(spares)));
 }
 

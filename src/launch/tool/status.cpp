@@ -6,6 +6,7 @@
 #include "launch/link/survey.hpp"
 #include "launch/system/network.hpp"
 #include "launch/tool/stalls.hpp"
+#include "launch/tool/time_status.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -101,6 +102,7 @@ Json gather_status(const Contact& contact, Time interval) {
               {"seen_by", machines.at(job.at("self").get<MachineId>()).at("name")},
               {"machines", machines},
               {"lost_windows", failed},
+              {"held_members", job.value("held_members", Json::array())},
               {"rank_states", Json::array()},
               {"locks", Json::array()},
               {"checkpoints", Json::array()},
@@ -117,13 +119,17 @@ Json gather_status(const Contact& contact, Time interval) {
   survey.ask("machine");
   survey.wait(kAnswerWithin, answered);
 
+  std::vector<Json> books(machines.size());
   auto machine = live.begin();
   for (const Survey::Respondent& respondent : survey.respondents()) {
-    Json& entry = status["machines"][*machine++];
-    if (!respondent.answers.empty()) add_answers(status, states, entry, respondent.answers);
+    const MachineId id = *machine++;
+    if (respondent.answers.empty()) continue;
+    add_answers(status, states, status["machines"][id], respondent.answers);
+    books[id] = respondent.answers.back().value("books", Json());
   }
   for (auto& [rank, state] : states) status["rank_states"].push_back(std::move(state));
   status["stalls"] = find_stalls(status.at("rank_states"), status.at("locks"));
+  add_time(status, books);
   return status;
 }
 

@@ -6,6 +6,7 @@
 #include "base/format.hpp"
 #include "launch/tool/stalls.hpp"
 #include "launch/tool/status.hpp"
+#include "launch/watch/time_spent.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -36,6 +37,41 @@ class Metrics {
   std::map<std::string, std::string> metrics_;
 };
 
+void add_by_kind(Metrics& metrics, const std::string& name, std::string_view help,
+                 const std::string& labels, const Json& figures) {
+  for (const Spent::Kind& kind : Spent::kKinds)
+    metrics.add(name, help, formatted("{},kind=\"{}\"", labels, kind.name), figures.at(kind.name));
+}
+
+void add_time(Metrics& metrics, const Json& status) {
+  const Json& progress = status.at("progress");
+  metrics.add("progress", "1 for whether the job gets on: yes, partly or no.",
+              ",state=" + to_text(progress.at("state")), 1);
+  metrics.add("steps_per_second", "Steps that programs offered, over the last 10 s.", "",
+              progress.at("steps_per_second"));
+  add_by_kind(metrics, "time_share", "Of all ranks' time in the last 10 s.", "",
+              status.at("shares"));
+  for (const Json& group : status.at("groups")) {
+    add_by_kind(metrics, "group_time_share", "Of a team's or member's time in the last 10 s.",
+                ",group=" + to_text(group.at("name")), group.at("shares"));
+  }
+  for (const Json& holdup : status.at("held_up_by")) {
+    std::string labels = ",cause=" + to_text(holdup.at("cause"));
+    if (!holdup.at("host").is_null()) labels += ",host=" + to_text(holdup["host"]);
+    if (!holdup.at("rank").is_null()) labels += formatted(",rank=\"{}\"", to_text(holdup["rank"]));
+    metrics.add("held_up_share", "The share of the others' time that a cause costs them.", labels,
+                holdup.at("share"));
+  }
+  for (const auto& [where, cost] : status.at("loss_cost").items()) {
+    if (cost.is_null()) continue;
+    const std::string label = ",where=" + to_text(where);
+    metrics.add("unsaved_seconds", "The most work that any ranks have done since a save.", label,
+                cost.at("seconds"));
+    if (!cost.at("steps").is_null())
+      metrics.add("unsaved_steps", "The same in steps.", label, cost["steps"]);
+  }
+}
+
 void add_machine(Metrics& metrics, const Json& machine) {
   const std::string host = ",host=" + to_text(machine.at("name"));
   metrics.add("machine_state", "1 for the state that each machine is in.",
@@ -47,6 +83,12 @@ void add_machine(Metrics& metrics, const Json& machine) {
                 host + ",cause=" + to_text(machine["slow"].at("cause")), 1);
   }
   if (!machine.at("answered")) return;
+  if (machine.contains("spent")) {
+    add_by_kind(metrics, "rank_seconds_total", "The time of this machine's ranks.", host,
+                machine["spent"]);
+    add_by_kind(metrics, "machine_time_share", "Of its ranks' time in the last 10 s.", host,
+                machine.at("shares"));
+  }
   for (const auto& [name, total] : machine.at("totals").items()) {
     const bool of_ranks = name.starts_with("message") || name == "collectives";
     const char* whose = of_ranks ? "of this machine's ranks" : "at this machine's windows";
@@ -76,6 +118,11 @@ void add_checkpoint(Metrics& metrics, const Json& checkpoint) {
   metrics.add("checkpoint_step", "The step that it saved.", name, checkpoint.at("step"));
   metrics.add("checkpoint_copies", "2, 1, or 0 once it is lost.", name, checkpoint.at("copies"));
   metrics.add("checkpoint_age_seconds", "Time since it was saved.", name, checkpoint.at("seconds"));
+  if (checkpoint.value("disk_step", -1) < 0) return;
+  metrics.add("checkpoint_disk_step", "The step of its last save on disk.", name,
+              checkpoint["disk_step"]);
+  metrics.add("checkpoint_disk_age_seconds", "Time since that save was made.", name,
+              checkpoint.at("disk_seconds"));
 }
 
 }  // namespace
@@ -101,6 +148,7 @@ std::string status_for_prometheus(const Json& status) {
     longest_stall = std::max<double>(longest_stall, stall.at("seconds"));
   metrics.add("stall_seconds", "The longest present wait of one rank for another.", "",
               longest_stall);
+  add_time(metrics, status);
   std::map<std::string, const Json*> latest;  // a host that has joined again keeps its name
   for (const Json& machine : status.at("machines")) latest[machine.at("name")] = &machine;
   for (const Json& machine : status.at("machines")) {

@@ -4,6 +4,7 @@
 
 #include "base/format.hpp"
 #include "launch/tool/status.hpp"
+#include "launch/tool/time_status.hpp"
 #include "launch/watch/narrator.hpp"
 #include "launch/watch/printable.hpp"
 #include "launch/watch/words.hpp"
@@ -102,6 +103,7 @@ std::string status_as_text(const Json& status) {
   };
   return formatted(
       "Job {}: {}, {}, running for {:.0f} s, as seen by {}\n"
+      "{}{}"
       "Machines:\n{}"
       "Lost windows: {}\n"
       "{}"
@@ -112,13 +114,13 @@ std::string status_as_text(const Json& status) {
       "Messages per second: {:.0f} with {:.1f} MB, and {:.0f} collective calls\n"
       "So far: {}, {}, {}\n",
       text(status.at("job")), text(status.at("program")), counted(status.at("ranks"), "rank"),
-      status.at("seconds").get<double>(), text(status.at("seen_by")),
-      machine_lines(status.at("machines")), lost.empty() ? "none" : "those of " + list_ranks(lost),
-      rank_summary(status), section(contended), section(reports),
-      checkpoint_lines(status.at("checkpoints")), rates.value("operations", 0.0),
-      rates.value("epochs", 0.0), rates.value("bytes", 0.0) / 1e6, rates.value("messages", 0.0),
-      rates.value("message_bytes", 0.0) / 1e6, rates.value("collectives", 0.0),
-      counted(totals.value("operations", 0UL), "operation"),
+      status.at("seconds").get<double>(), text(status.at("seen_by")), time_headlines(status),
+      time_lines(status), machine_lines(status.at("machines")),
+      lost.empty() ? "none" : "those of " + list_ranks(lost), rank_summary(status),
+      section(contended), section(reports), checkpoint_lines(status.at("checkpoints")),
+      rates.value("operations", 0.0), rates.value("epochs", 0.0), rates.value("bytes", 0.0) / 1e6,
+      rates.value("messages", 0.0), rates.value("message_bytes", 0.0) / 1e6,
+      rates.value("collectives", 0.0), counted(totals.value("operations", 0UL), "operation"),
       counted(totals.value("reclaims", 0UL), "reclaim"),
       counted(totals.value("refusals", 0UL), "refusal"));
 }

@@ -13,7 +13,7 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr int kWaitPerAllowance = 256;
 constexpr Time kMostAllowance = 50us;
 // A rank that is no longer awaited loses its lead after this much waiting for others.
-constexpr Time kLongestLead = 2s;
+constexpr Time kLongestLead = 1s;
 // Slower polls have the program's own work between them.
 constexpr Time kLongestIdlePoll = 1us;
 
@@ -39,10 +39,11 @@ Time turn_to(Use next, Time now) {
 
 // A vote by majority, in which each wait has the weight of its length.
 void vote_for(Rank rank, Time length) {
-  const Time lead = account->lead.load(kRelaxed);
+  static Time lead{};
   const Time next = account->awaited.load(kRelaxed) == rank ? lead + length : lead - length;
   if (next < 0ns) account->awaited.store(rank, kRelaxed);
-  account->lead.store(std::min(std::chrono::abs(next), kLongestLead), kRelaxed);
+  if (account->awaited.load(kRelaxed) == rank) add(account->for_awaited, length);
+  lead = std::min(std::chrono::abs(next), kLongestLead);
 }
 
 void end_wait(Rank awaited, Time in_vain_at, Time now) {

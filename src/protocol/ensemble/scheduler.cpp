@@ -124,6 +124,7 @@ std::vector<AttemptStart> Scheduler::next(const std::vector<MachineOffer>& offer
   const bool may_use_slow = !leave_slow_ || good_slots < history_.model.ranks;
   std::size_t passed_over = 0;
   for (const std::uint32_t index : waiting_) {
+    if (host_.is_held(index)) continue;
     recall_excuse(index, offers.size());
     const auto unwanted = suspicion_.to_avoid(index);
     std::vector<SlotRun> slots =
@@ -141,6 +142,8 @@ auto Scheduler::ending(const std::vector<MachineOffer>& offers) -> std::optional
     return Ending{kUnfinishedStatus, trouble};
   if (!host_.has_recorded_all()) return std::nullopt;
   if (tally_.left() == 0) return Ending{tally_.status(), ""};
+  if (std::ranges::all_of(waiting_, [this](auto index) { return host_.is_held(index); }))
+    return Ending{kUnfinishedStatus, "only members that were held back are left, for the next run"};
   std::uint64_t slots = 0;
   for (const MachineOffer& offer : offers) {
     if (offer.state != MachineOffer::State::kGone) slots += offer.slots;

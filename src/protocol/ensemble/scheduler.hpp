@@ -19,6 +19,7 @@ class Scheduler final : public AttemptScheduler {
    public:
     virtual Date date() const = 0;
     virtual std::string machine_name(MachineId machine) const = 0;
+    virtual bool is_held(std::uint32_t /*member*/) const { return false; }  // see Holds
 
     // The rest are for a folder, and are called only while this machine leads.
     // Whatever the folder lacks of the history must be written there.

@@ -1,0 +1,122 @@
+#include "launch/machine/restart_costs.hpp"
+
+#include <cmath>
+#include <set>
+
+#include "launch/watch/records.hpp"
+#include "protocol/attempt.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+constexpr Time kLongestUntilRestore = 60s;  // a program that takes longer may have no saves
+constexpr Time kUntilPaceShows = 2s;
+
+std::optional<Standing::Mark> read_mark(const wire::TimeAccount::Mark& mark, Time now) {
+  const Time noted_at = std::clamp(mark.noted_at.load(), 0ns, now);
+  if (noted_at == Time{}) return {};
+  constexpr Time kOldest = 87'600h;
+  return Standing::Mark{std::max<std::int64_t>(mark.step, -1), noted_at,
+                        noted_at - std::clamp(mark.age.load(), 0ns, kOldest)};
+}
+
+std::set<MachineId> machines_of(const Directory& directory, WorldId id) {
+  std::set<MachineId> machines;
+  for (Rank rank = directory.world(id).first; rank < directory.world(id).end; ++rank)
+    machines.insert(directory.machine_of(rank));
+  return machines;
+}
+
+std::int64_t steps_between(std::int64_t from, std::int64_t to) {
+  return to > from && to > 0 ? to - std::max<std::int64_t>(from, 0) : 0;
+}
+
+}  // namespace
+
+void Standing::update(const wire::TimeAccount& account, Time now) {
+  if (account.opened_at.load() == Time{}) return;
+  if (account.steps >= steps) {
+    if (std::exchange(steps, account.steps) != steps) stepped_at = now;
+    step = account.step;
+  }
+  if (!restored) restored = read_mark(account.restored, now);
+  const std::optional<Mark> mark = read_mark(account.saved, now);
+  if (!mark || (saved && saved->noted_at >= mark->noted_at)) return;
+  saved = mark;
+  if (mark->step < 0) since = mark->taken_at;
+  name = wire::CheckpointName(account.name).text();
+}
+
+Json Standing::describe_unsaved(Time now) const {
+  const double since_start = rounded_seconds(now - since);
+  if (!saved) return {{"seconds", since_start}, {"since_start", since_start}};
+  return {{"seconds", rounded_seconds(now - saved->taken_at)},
+          {"since_start", since_start},
+          {"step", saved->step},
+          {"steps", steps_between(saved->step, step)},
+          {"name", name}};
+}
+
+void RestartCosts::started(const Directory& directory, WorldId world, Json whose, Time now) {
+  const std::uint32_t member = protocol::AttemptId::of(directory.world(world)).member;
+  Attempt& attempt = running_[world] = {.member = member, .started = now};
+  const auto last = past_.extract(member);
+  if (!last) return;
+  attempt.last = last.mapped();
+  const std::set<MachineId> machines = machines_of(directory, world);
+  const std::set<MachineId> before = machines_of(directory, attempt.last->world);
+  const auto both = std::ranges::find_if(machines, [&](auto id) { return before.contains(id); });
+  if (*(both != machines.end() ? both : machines.begin()) != self_) return;
+  whose.update(
+      {{"machine", self_}, {"size", directory.world(world).end - directory.world(world).first}});
+  attempt.event = std::move(whose);
+}
+
+void RestartCosts::ended(WorldId world, const std::optional<Standing>& standing, Time now) {
+  auto attempt = running_.extract(world);
+  if (!attempt) return;
+  if (attempt.mapped().event)
+    tell(attempt.mapped(), standing.value_or(Standing{.since = now}), now);
+  past_[attempt.mapped().member] = {world, attempt.mapped().started, now, standing};
+}
+
+void RestartCosts::look_at(WorldId world, const Standing& standing, Time now) {
+  const auto found = running_.find(world);
+  if (found == running_.end() || !found->second.event) return;
+  Attempt& attempt = found->second;
+  const bool knows_all =
+      standing.restored && (attempt.last.value().standing ||
+                            standing.stepped_at - standing.restored->noted_at >= kUntilPaceShows);
+  if (knows_all || now - attempt.started >= kLongestUntilRestore) tell(attempt, standing, now);
+}
+
+std::optional<Time> RestartCosts::predecessor_ended(WorldId world) const {
+  const auto found = running_.find(world);
+  if (found == running_.end() || !found->second.last) return {};
+  return found->second.last->ended;
+}
+
+void RestartCosts::tell(Attempt& attempt, const Standing& standing, Time now) {
+  Json& event = events_.emplace_back(std::exchange(attempt.event, {}).value());
+  const Past& last = attempt.last.value();
+  const std::optional<Standing::Mark>& restored = standing.restored;
+  const bool has_save = restored && restored->step >= 0;
+  const std::optional<Standing::Mark> own = last.standing ? last.standing->saved : std::nullopt;
+  // The work that is done again began with the save, or else with the task or the attempt.
+  const Time from = own && restored && own->step == restored->step ? own->taken_at
+                    : has_save                                     ? restored->taken_at
+                                                                   : last.started;
+  const Time lost = std::max(last.ended - std::max(from, last.started), 0ns);
+  event["seconds"] = rounded_seconds((restored ? restored->noted_at : standing.since) - last.ended);
+  event["seconds_lost"] = rounded_seconds(lost);
+  if (!restored) return;
+  event["step"] = restored->step;
+  if (last.standing) {
+    event["steps_lost"] = steps_between(restored->step, last.standing->step);
+  } else if (now > restored->noted_at) {
+    const double pace = static_cast<double>(standing.steps) / to_seconds(now - restored->noted_at);
+    event.update({{"steps_lost", std::llround(pace * to_seconds(lost))}, {"estimated", true}});
+  }
+}
+
+}  // namespace tidelock::launch

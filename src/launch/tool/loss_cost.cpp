@@ -1,0 +1,56 @@
+#include "launch/tool/loss_cost.hpp"
+
+#include "base/format.hpp"
+#include "launch/watch/time_spent.hpp"
+#include "launch/watch/words.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+void keep_worse(Json& worst, Json cost, const std::string& group) {
+  if (!worst.is_null() && worst.at("seconds") >= cost.at("seconds")) return;
+  cost["group"] = group.empty() ? Json() : Json(group);
+  worst = std::move(cost);
+}
+
+std::string describe_cost(const Json& cost) {
+  Strings details{cost.at("saved") ? counted(cost.at("steps"), "step") : "no save"};
+  if (!cost.at("group").is_null()) details.push_back(cost["group"]);
+  return formatted("{} ({})", describe_duration(cost.at("seconds")), fmt::join(details, ", "));
+}
+
+}  // namespace
+
+LossCost::LossCost(const Json& checkpoints, double job_seconds) : job_seconds_(job_seconds) {
+  for (const Json& each : checkpoints) {
+    saves_[each.at("name")] = {each.at("copies"), each.value("disk_step", std::int64_t{-1}),
+                               each.value("disk_seconds", 0.0)};
+  }
+}
+
+void LossCost::add(const std::string& group, const Json& unsaved) {
+  const auto found = saves_.find(unsaved.value("name", ""));
+  const Save save = found != saves_.end() ? found->second : Save{};
+  const double seconds = unsaved.at("seconds");
+  const std::int64_t step = unsaved.value("step", std::int64_t{-1});
+  const std::uint64_t steps = unsaved.value("steps", std::uint64_t{0});
+  Json disk{{"seconds", unsaved.at("since_start")}, {"steps", Json()}, {"saved", false}};
+  if (step >= 0 && save.disk_step >= 0) {
+    disk = {{"seconds", std::min(std::max(save.disk_seconds, seconds), job_seconds_)},
+            {"steps", steps + std::max<std::int64_t>(step - save.disk_step, 0)},
+            {"saved", true}};
+  }
+  keep_worse(on_disk_, disk, group);
+  const bool is_in_memory = step >= 0 && save.copies > 0;
+  keep_worse(in_memory_,
+             is_in_memory ? Json{{"seconds", seconds}, {"steps", steps}, {"saved", true}} : disk,
+             group);
+}
+
+std::string describe_loss_cost(const Json& cost) {
+  if (cost.at("in_memory").is_null()) return "none";
+  return formatted("{} in memory, {} on disk", describe_cost(cost["in_memory"]),
+                   describe_cost(cost.at("on_disk")));
+}
+
+}  // namespace tidelock::launch
