@@ -18,6 +18,7 @@
 #include "mpi/core/strings.hpp"
 #include "mpi/creation/new_world.hpp"
 #include "mpi/datatype/predefined.hpp"
+#include "mpi/entry/profilers.hpp"
 #include "mpi/message/connections.hpp"
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/freed_receives.hpp"
@@ -169,6 +170,7 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   set_environment_info(std::move(info));
   const port::Entry entry;  // the call began before there was a lock to take
   join_callers();
+  warn_of_partial_profile();
 }
 
 void Init(int* argc, char*** argv) {
