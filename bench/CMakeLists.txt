@@ -14,3 +14,7 @@ endforeach()
 add_executable(udp_steps udp_steps.cpp)
 set_target_properties(udp_steps PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(udp_steps PRIVATE tidelock_common)
+
+add_executable(gather storm/gather.c)
+set_target_properties(gather PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(gather PRIVATE mpi_abi)

@@ -2,6 +2,7 @@
 """Runs the ensemble while machines are lost and join again, and compares it with a calm run.
 
 The defaults are the full storm, which needs 138 hosts. Without --hosts it uses stand-ins.
+It first times the bare program on the same hosts. No folder need be shared, except for --disk.
 """
 
 import argparse
@@ -10,11 +11,12 @@ import sys
 import time
 from pathlib import Path
 
+from storm_errands import gather, lacks_bound, measure_bound
 from storm_job import Job
 from storm_plan import plan_strikes
 from storm_table import Outcome, compare
 
-STAGES = ["calm", "storm", "compare"]
+STAGES = ["bound", "calm", "storm", "gather", "compare"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -23,7 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add = parser.add_argument
     add("build", type=Path)
-    add("--results", type=Path, help="a new folder that every host sees; None for one in results/")
+    add("--results", type=Path, help="a new folder, on each host; None for one in results/")
     add("--hosts", nargs="+", help="the names of the machines, and then of the spare ones")
     add("--self", help="this host's name, where a scheduler gives the command to every host")
     add("--key-file", type=Path, help="for --self, as for mpiexec")
@@ -32,6 +34,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--spare-machines", type=int, default=10, help="those that start empty")
     add("--slots", type=int, default=128, help="ranks on each machine")
     add("--model", default="--group 16 --steps 600 --members 5120", help="the ensemble's options")
+    add("--bound", default="", help="further options for the bare program, bench/bound")
+    add("--time-limit", type=float, default=1800, help="seconds, for each run")
     add("--tick", default="2", help="seconds in a row of the timeline")
     add("--save-every", default="20s", help="as the ensemble's --checkpoint-every")
     add("--disk", action="store_true", help="also save to disk, under --results")
@@ -65,15 +69,17 @@ def main() -> int:
     settings = parse_arguments()
     calm, storm = settings.results / "calm", settings.results / "storm"
     print(f"Logs, events and timelines are in {settings.results}", flush=True)
+    if "bound" in settings.stages and not lacks_bound(settings):
+        measure_bound(settings)
     if "calm" in settings.stages:
         Job(settings, calm, saves=False).run_through([])
     if "storm" in settings.stages:
         Job(settings, storm, saves=True).run_through(plan_strikes(settings))
-    # With --self, the host that ends last has all the records.
-    parts = len(list(storm.glob("hosts/*/record.json")))
-    if "compare" not in settings.stages or (settings.self and parts < len(settings.hosts)):
+    if "gather" in settings.stages and settings.hosts:
+        gather(settings)
+    if "compare" not in settings.stages or (settings.self and settings.self != settings.hosts[0]):
         return 0
-    return 0 if compare(settings, Outcome(calm), Outcome(storm)) else 1
+    return 0 if compare(settings, Outcome(settings, calm), Outcome(settings, storm)) else 1
 
 
 if __name__ == "__main__":

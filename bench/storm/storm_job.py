@@ -32,7 +32,7 @@ class Job:
         else:
             words += ["--machines", count]
         words += ["--spare-machines", settings.spare_machines]
-        words += ["--expel-after", settings.expel_after]
+        words += ["--expel-after", settings.expel_after, "--timeout", settings.time_limit]
         words += ["--checkpoint-dir", folder / "saves"] if saves and settings.disk else []
         words += [settings.build / "examples/ensemble/ensemble", *shlex.split(settings.model)]
         words += ["--output", folder, "--check", 0, "--tick", settings.tick]

@@ -1,0 +1,96 @@
+"""The small jobs around a storm, with one rank on each host: the bound, and the gathering."""
+
+import argparse
+import base64
+import io
+import json
+import shlex
+import subprocess
+import tarfile
+from pathlib import Path
+
+POD = 16  # the hosts that the bare program spreads a group over
+# With --self, a host may still be trying to join the last job at the usual port.
+BOUND_PORT, GATHER_PORT = 7461, 7462
+RECORDS = ["events", "log", "record.json", "summary.json", "timeline.csv", "rate.json"]
+
+
+def run_on(settings: argparse.Namespace, hosts: list[str], port: int, script: str) -> str:
+    """Runs a shell script on each host, and returns what this launcher is shown of the output."""
+    words = [settings.build / "bin/mpiexec", "--bind-to", "none", "--timeout", settings.time_limit]
+    words += ["-n", len(hosts), "--hosts", ",".join(f"{name}:1" for name in hosts)]
+    if settings.self:  # a host that was struck last comes late
+        words += ["--self", settings.self, "--key-file", settings.key_file, "--port", port]
+        words += ["--start-timeout", settings.interval + settings.expel_after + 180]
+    command = [*map(str, words), "sh", "-c", script]
+    return subprocess.run(
+        command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True
+    ).stdout
+
+
+def model_of(settings: argparse.Namespace) -> argparse.Namespace:
+    """What the bound needs of the ensemble's options, with the ensemble's defaults."""
+    parser = argparse.ArgumentParser(allow_abbrev=False)
+    for name, default in ("--group", 4), ("--tile", 64), ("--steps", 400):
+        parser.add_argument(name, type=int, default=default)
+    parser.add_argument("--layers")
+    parser.add_argument("--block", action="store_true")
+    return parser.parse_known_args(shlex.split(settings.model))[0]
+
+
+def lacks_bound(settings: argparse.Namespace) -> str:
+    """Why the bare program cannot stand for this job, if so."""
+    model = model_of(settings)
+    if model.group != POD or model.layers or model.block:
+        return f"it needs --group {POD}, without --layers or --block"
+    if settings.hosts and settings.machines % POD:
+        return f"it needs a multiple of {POD} machines"
+    return ""
+
+
+def measure_bound(settings: argparse.Namespace) -> None:
+    """Each host that runs the bare program notes its part of the job's rate."""
+    bound = [settings.build / "bench/bound", "--tile", model_of(settings).tile]
+    words = [*map(str, bound), *shlex.split(settings.bound)]
+    hosts = (settings.hosts or [])[: settings.machines]
+    if not hosts:
+        tiles = max(settings.machines * settings.slots // POD, 1)
+        command = [*words, "--tiles", str(tiles)]
+        output = subprocess.check_output(command, text=True, timeout=settings.time_limit)
+    elif settings.self and settings.self not in hosts:
+        return
+    else:
+        script = f"""first=$((TIDELOCK_RANK / {POD} * {POD} + 1))
+            pod=$(echo {shlex.quote(",".join(hosts))} | cut -d, -f$first-$((first + {POD - 1})))
+            threads=$(($(nproc) < {settings.slots} ? $(nproc) : {settings.slots}))
+            exec {shlex.join(words)} --hosts "$pod" --seat $((TIDELOCK_RANK % {POD})) \\
+                --threads $threads --tiles $(({settings.slots} / threads))"""
+        output = run_on(settings, hosts, BOUND_PORT, script)
+    rates = [json.loads(line)["steps_per_second"] for line in output.splitlines()]
+    folder = settings.results / "bound/hosts" / (settings.self or "all")
+    folder.mkdir(parents=True)
+    (folder / "rate.json").write_text(json.dumps(rates))
+
+
+def bound_of(settings: argparse.Namespace) -> float | None:
+    """Steps a second, unless some host has not measured them."""
+    files = settings.results.glob("bound/hosts/*/rate.json")
+    rates: list[float] = [rate for path in files for rate in json.loads(path.read_text())]
+    if len(rates) != (settings.machines if settings.hosts else 1):
+        return None
+    return sum(rates) / (POD if settings.hosts else 1)
+
+
+def gather(settings: argparse.Namespace) -> None:
+    """Brings every host's records here, or with --self to the first host."""
+    names = " -o ".join(f"-name {name}" for name in RECORDS)
+    script = f"""{{ (cd {shlex.quote(str(settings.results))} 2>/dev/null &&
+        find . {names} | tar -czT - | base64 -w0); echo; }} |
+        {shlex.quote(str(settings.build / "bench/gather"))}"""
+    for line in run_on(settings, settings.hosts, GATHER_PORT, script).split():
+        with tarfile.open(fileobj=io.BytesIO(base64.b64decode(line))) as archive:
+            for member in archive:
+                path = Path(settings.results, member.name)
+                if (source := archive.extractfile(member)) and not path.exists():
+                    path.parent.mkdir(parents=True, exist_ok=True)
+                    path.write_bytes(source.read())
