@@ -1,0 +1,74 @@
+#include "protocol/queue/opening.hpp"
+
+#include <algorithm>
+
+#include "base/format.hpp"
+#include "base/point.hpp"
+
+namespace tidelock::protocol::queue {
+namespace {
+
+// The others leave the opening to the first rank that comes, so that only one holds the lock across
+// a round trip. If it has not finished after so many pauses, it may have died.
+constexpr int kPatience = 12;
+
+// After any first part of this, the header still describes the window, and is not of this job. New
+// tasks lie where the old seats were.
+Epoch handover(const Header& old, const Layout& layout, Word job, std::int64_t seats) {
+  return {{Operation::Kind::kReplace, Layout::of(old).seat(0), std::vector<Word>(old.seats)},
+          set(offsetof(Header, seats), 0),
+          set(offsetof(Header, drawn), std::min(old.drawn, old.tasks)),
+          set(offsetof(Header, result_bytes), layout.result_bytes),
+          set(offsetof(Header, format), Header::kFormat),
+          set(offsetof(Header, tasks), layout.tasks),
+          set(offsetof(Header, seats), seats),
+          set(offsetof(Header, releases), old.drawn > 0 ? 1 : 0),
+          set(offsetof(Header, last), 0),
+          set(offsetof(Header, has_last_counted), 0),
+          set(offsetof(Header, job), job)};
+}
+
+}  // namespace
+
+Header read_header(Host& host) {
+  Header header;
+  complete(host, {get(0, header)});
+  if (header.format != 0 && header.format != Header::kFormat)
+    throw Refusal("has a format that this release does not know");
+  return header;
+}
+
+void check_layout(const Header& header, const Layout& layout, Word job) {
+  if (header.format == 0) return;
+  if (header.result_bytes != layout.result_bytes) {
+    throw Refusal(
+        formatted("has results of {} bytes, not {}", header.result_bytes, layout.result_bytes));
+  }
+  if (layout.tasks < header.tasks || (layout.tasks > header.tasks && header.job == job)) {
+    throw Refusal(formatted("has {} tasks, not {}. A later job may raise that number", header.tasks,
+                            layout.tasks));
+  }
+}
+
+Header open(Host& host, const Layout& layout, Word job, std::int64_t seats) {
+  for (int round = 0;; ++round) {
+    const Header header = read_header(host);
+    check_layout(header, layout, job);
+    if (header.job == job) return header;
+    Word opener = header.opener;
+    if (opener != job)
+      complete(host, {{Operation::Kind::kSwap, offsetof(Header, opener), {job}, place_of(opener)}});
+    if (opener == job && round < kPatience) {
+      host.pause(round);
+      continue;
+    }
+    host.grow(layout.seat(seats));
+    host.revise([&](const Header& old) {
+      point("queue_opening");
+      check_layout(old, layout, job);
+      return old.job == job ? Epoch{} : handover(old, layout, job, seats);
+    });
+  }
+}
+
+}  // namespace tidelock::protocol::queue
