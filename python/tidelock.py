@@ -9,8 +9,10 @@
 A call that fails raises mpi4py's MPI.Exception, whose Get_error_class() may be an ERR_ value here.
 """
 
+import contextlib
 import ctypes
 import enum
+import operator
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -27,6 +29,8 @@ ERR_NO_SPARE = 108
 
 STEP_NONE = -1
 STEP_LOST = -2
+TASK_NONE = -1
+TASK_LAST = -2
 
 if not MPI.Get_library_version().startswith("Tidelock"):
     raise ImportError("mpi4py is running on another MPI library than Tidelock")
@@ -312,6 +316,45 @@ def state_read(name: str, rank: int, label: str, array: Any, offset: int = 0) ->
     place = _name(name), _plain(rank), label.encode(), ctypes.c_int64(offset)
     _state("read", *place, address, ctypes.byref(size), ctypes.byref(step))
     return size.value, step.value
+
+
+def _clamped(number: int, bits: int) -> int:
+    """ctypes would wrap a number that does not fit, perhaps into a good one."""
+    return max(-(1 << bits - 1), min(operator.index(number), (1 << bits - 1) - 1))
+
+
+def _count(number: int) -> ctypes.c_int64:
+    return ctypes.c_int64(_clamped(number, 64))
+
+
+def take_task(comm: MPI.Comm, name: str, tasks: int, result_bytes: int) -> int:
+    """The next task of the queue, or TASK_LAST, or TASK_NONE. Collective."""
+    task, sizes = ctypes.c_int64(), (_count(tasks), _clamped(result_bytes, 32))
+    _check(_library.MPIX_Queue_take(_handle(comm), _name(name), *sizes, ctypes.byref(task)))
+    return task.value
+
+
+def queue_info(name: str) -> tuple[int, int]:
+    """A queue's number of tasks, and the bytes of each result."""
+    tasks, size = ctypes.c_int64(), ctypes.c_int()
+    _check(_library.MPIX_Queue_info(_name(name), ctypes.byref(tasks), ctypes.byref(size)))
+    return tasks.value, size.value
+
+
+def finish_task(comm: MPI.Comm, name: str, task: int, result: Any = None) -> None:
+    """Records rank 0's result, which is any buffer of the queue's size. Collective."""
+    data = memoryview(result).tobytes() if comm.Get_rank() == 0 and result is not None else None
+    with contextlib.suppress(MPI.Exception):  # the collective call gives it to every rank
+        if data is not None and len(data) != queue_info(name)[1]:
+            data = None  # so that C reads none of it, and says that the result is missing
+    _check(_library.MPIX_Queue_done(_handle(comm), _name(name), _count(task), data))
+
+
+def task_result(name: str, task: int) -> "bytes | None":
+    """The result of a queue's task, or None if it is not done."""
+    result, is_done = ctypes.create_string_buffer(queue_info(name)[1]), ctypes.c_int()
+    _check(_library.MPIX_Queue_result(_name(name), _count(task), result, ctypes.byref(is_done)))
+    return result.raw if is_done.value else None
 
 
 def drop_checkpoint(name: str) -> None:

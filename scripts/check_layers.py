@@ -7,7 +7,7 @@ from pathlib import Path
 
 # From the bottom up.
 LAYERS = """binding port core memory comm datatype message creation collective topology rma
-    recovery file checkpoint state entry""".split()
+    recovery file checkpoint state queue entry""".split()
 
 
 def complaints(path: Path) -> Iterator[str]:

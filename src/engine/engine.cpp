@@ -262,6 +262,7 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
       crew_({machine_.data(), machine_.clock(), transport_, ports_, arena_.page(), bell_.get()},
             placements_) {
   poller_.watch(errand_bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
+  if (disk_ != nullptr) arena_.page().folder_job = disk_->job;
   machine_.lease_clock().show_in(arena_.page().early.lease_offset);
   machine_.lease_clock().keep_latest_stamp_in(arena_.page().latest_stamp);
   if (setup.welcome) machine_.take_welcome(*setup.welcome);

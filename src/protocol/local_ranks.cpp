@@ -321,7 +321,8 @@ void Machine::announce_progress(LocalWorld& world) {
       world.ranks, [](const LocalRank& rank) { return rank.noticed && rank.finalized; });
   if (!has_unannounced_ends(world)) {
     progress.all_ended = std::ranges::all_of(world.ranks, &LocalRank::ended) &&
-                         !world.awaits_writes && world.attempt.stage == LocalAttempt::Stage::kOver;
+                         !world.awaits_writes && !world.awaits_queues &&
+                         world.attempt.stage == LocalAttempt::Stage::kOver;
     progress.all_finalized = std::ranges::all_of(
         world.ranks, [](const LocalRank& rank) { return rank.finalized || rank.ended; });
   }

@@ -179,6 +179,7 @@ void Machine::tick() {
   tick_ranks();
   tell_finalized();
   follow_last_writes();
+  judge_queues();
   follow_drain();
   lead_.is_due = true;
 }

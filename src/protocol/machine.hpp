@@ -26,6 +26,10 @@
 
 namespace tidelock::protocol {
 
+namespace queue {
+struct Header;
+}
+
 class Machine : Membership::Host,
                 DataPath::Control,
                 CheckpointStores::Control,
@@ -215,6 +219,7 @@ class Machine : Membership::Host,
     LocalProgress progress;
     bool all_finalized = false;  // so they may leave MPI_Finalize
     bool awaits_writes = false;  // of checkpoints, before it has ended here
+    bool awaits_queues = false;  // likewise, for them to be judged
     LocalAttempt attempt;
   };
 
@@ -285,6 +290,11 @@ class Machine : Membership::Host,
   void team_ended(WorldId world, const AttemptResult& result);
   void note_waiting_teams(const std::vector<AttemptStart>& starts);
   void foresee_waits();
+
+  // queues.cpp
+  void follow_queue(const mirror::Placement& placement);
+  bool is_finished(const queue::Header& header) const;
+  void judge_queues();
 
   // new_machines.cpp
   void follow_drain();

@@ -10,6 +10,8 @@ void Machine::placements_wished(const std::vector<mirror::Placement>& placements
 void Machine::placed(const mirror::Placement& placement) {
   mirrors_.placed(placement);
   post([this] { mirrors_.follow_placements(turn_); });
+  if (placement.use == number_of(wire::MirrorUse::kQueue))
+    post([=, this] { follow_queue(placement); });
 }
 
 bool Machine::to_mirror(Turn& turn, const wire::Record& record) {

@@ -1,5 +1,5 @@
-// A function with a stack of its own, which runs only when it is resumed. So code that blocks can be
-// interleaved in any chosen order, and far faster than by threads.
+// A function with a stack of its own, which runs only when it is resumed. So code that blocks can
+// be interleaved in any chosen order, and far faster than by threads.
 #pragma once
 
 #include <sanitizer/common_interface_defs.h>
@@ -61,10 +61,12 @@ class Fiber {
     setcontext(&to);
   }
   static void depart(void** frames, const void* stack, std::size_t bytes) {
-    if (__sanitizer_start_switch_fiber != nullptr) __sanitizer_start_switch_fiber(frames, stack, bytes);
+    if (__sanitizer_start_switch_fiber != nullptr)
+      __sanitizer_start_switch_fiber(frames, stack, bytes);
   }
   static void arrive(void* frames, const void** stack, std::size_t* bytes) {
-    if (__sanitizer_finish_switch_fiber != nullptr) __sanitizer_finish_switch_fiber(frames, stack, bytes);
+    if (__sanitizer_finish_switch_fiber != nullptr)
+      __sanitizer_finish_switch_fiber(frames, stack, bytes);
   }
 
   static inline Fiber* running = nullptr;

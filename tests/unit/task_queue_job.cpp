@@ -101,8 +101,10 @@ class Job::Process final : public Host {
       if (own && !job_.is_held(*own) && !is_done(*own) && !job_.plan_.is_fickle) {
         EXPECT_EQ(*task, *own) << "an attempt did not get its team's task";
       }
-      EXPECT_FALSE(*task != seated && is_reserved(*task)) << "task " << *task << " was another team's";
-      EXPECT_TRUE(!is_new || orphans_.empty()) << "task " << *orphans_.begin() << " was passed over";
+      EXPECT_FALSE(*task != seated && is_reserved(*task))
+          << "task " << *task << " was another team's";
+      EXPECT_TRUE(!is_new || orphans_.empty())
+          << "task " << *orphans_.begin() << " was passed over";
     }
     hold(task);
     past_ = Client::Past::kSeated;
@@ -114,7 +116,8 @@ class Job::Process final : public Host {
     const Team& state = job_.teams_[team];
     if (!job_.plan_.has_teams || state.has_waited) return std::nullopt;
     for (const Life& life : job_.ranks_) {
-      if (life.team == team && life.attempt == state.attempt - 1 && life.task >= 0) return life.task;
+      if (life.team == team && life.attempt == state.attempt - 1 && life.task >= 0)
+        return life.task;
     }
     return std::nullopt;
   }
@@ -156,7 +159,8 @@ class Job::Process final : public Host {
       if (holder == Standing::kLive || holder == Standing::kComingBack) tasks.erase(seat.task());
     }
     std::erase_if(tasks, [&](Task task) {
-      return is_being_recorded(peek<Stamp>(Layout::of(header).stamp(task)), job_word(job_.number_), *this);
+      return is_being_recorded(peek<Stamp>(Layout::of(header).stamp(task)), job_word(job_.number_),
+                               *this);
     });
     return tasks;
   }
@@ -210,7 +214,8 @@ class Job::Process final : public Host {
     for (const Operation& operation : epoch) {
       if (!step()) return false;
       if (operation.kind == Operation::Kind::kPut) {
-        job_.apply({.kind = operation.kind, .offset = operation.offset, .in = operation.in.first(8)});
+        job_.apply(
+            {.kind = operation.kind, .offset = operation.offset, .in = operation.in.first(8)});
         if (!step()) return false;
       } else if (operation.kind == Operation::Kind::kReplace && operation.words.size() > 1) {
         job_.apply(set(operation.offset, operation.words.front()));
@@ -247,7 +252,7 @@ class Job::Process final : public Host {
     const Life& life = job_.ranks_[rank];
     if (!job_.plan_.has_teams || life.standing != Standing::kGone) return life.standing;
     const Team& its = job_.teams_[life.team];
-    return life.team == team                ? Standing::kForerunner
+    return life.team == team               ? Standing::kForerunner
            : its.has_waited || its.is_done ? Standing::kGone
                                            : Standing::kComingBack;
   }
@@ -272,7 +277,7 @@ class Job::Process final : public Host {
   Client client_;
   bool has_reported_ = false;
   std::vector<Task> dropping_;
-  std::set<Task> orphans_;  // all through this take
+  std::set<Task> orphans_;     // all through this take
   std::set<Task> handed_out_;  // or in a seat, before its latest epoch
 };
 
@@ -392,7 +397,8 @@ void Job::apply(const Operation& operation) {
       std::ranges::copy(bytes_at(offset, piece), &operation.out[done]);
     }
   } else if (operation.kind == kPut || operation.kind == kReplace) {
-    const Bytes in = operation.kind == kPut ? operation.in : std::as_bytes(std::span(operation.words));
+    const Bytes in =
+        operation.kind == kPut ? operation.in : std::as_bytes(std::span(operation.words));
     std::ranges::copy(in, bytes_at(operation.offset, in.size()).begin());
   } else {
     const MutableBytes place = bytes_at(operation.offset, sizeof(Word));
@@ -412,8 +418,9 @@ void Job::apply(const Operation& operation) {
 }
 
 bool Job::is_held(Task task) const {
-  return std::ranges::any_of(
-      ranks_, [&](const Life& life) { return life.standing != Standing::kGone && life.task == task; });
+  return std::ranges::any_of(ranks_, [&](const Life& life) {
+    return life.standing != Standing::kGone && life.task == task;
+  });
 }
 
 }  // namespace tidelock::protocol::queue::test

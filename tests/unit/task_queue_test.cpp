@@ -10,7 +10,8 @@ constexpr int kKindsOfFault = static_cast<int>(Fault::kJobRestarts) + 1;
 class TaskQueue : public testing::TestWithParam<std::tuple<bool, bool>> {
  protected:
   static Plan plan_for(std::uint32_t seed) {
-    return {.has_teams = std::get<0>(GetParam()), .is_fickle = std::get<1>(GetParam()), .seed = seed};
+    return {
+        .has_teams = std::get<0>(GetParam()), .is_fickle = std::get<1>(GetParam()), .seed = seed};
   }
   static int steps_of(const Plan& plan) {
     Job job(plan);

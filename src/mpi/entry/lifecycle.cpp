@@ -28,6 +28,7 @@
 #include "mpi/port/python.hpp"
 #include "mpi/port/python_reductions.hpp"
 #include "mpi/port/worlds.hpp"
+#include "mpi/queue/queue.hpp"
 #include "mpi/rma/finish.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/pending_saves.hpp"
@@ -184,6 +185,7 @@ void Finalize() {
   // Delete callbacks come first, because they may still use windows.
   message::finish();
   rma::await_saves();
+  queue::Queue::leave_all();
   const std::optional<Error> unwritten = checkpoint::sync_last_saves();
   rma::finish();
   message::Departure departure;

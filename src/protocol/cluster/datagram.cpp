@@ -62,7 +62,8 @@ void fields(auto& io, Is<OutlivedLosses> auto& s) { io(s.digits, s.final, s.abse
 void fields(auto& io, Is<WorldProgress> auto& s) {
   io(s.initialized, s.tolerant, s.noticed, s.any_survivor, s.exit_machine, s.exit_code, s.any_lost,
      s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine, s.window_handler,
-     s.communicates, s.worlds_abandoned, s.leftovers, s.outlived, s.ends_held, s.has_mpi_program);
+     s.communicates, s.worlds_abandoned, s.leftovers, s.outlived, s.ends_held, s.has_mpi_program,
+     s.unfinished_queue);
 }
 void fields(auto& io, Is<VerdictNotice> auto& s) {
   io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled, s.resigned,

@@ -194,6 +194,7 @@ struct WorldProgress {
   // Those that would have ended, but for their output. Only as long as it must be.
   MachineSet ends_held;
   bool has_mpi_program = false;
+  std::string unfinished_queue;  // the name of one
 
   friend bool operator==(const WorldProgress&, const WorldProgress&) = default;
 };

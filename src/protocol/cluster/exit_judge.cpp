@@ -74,6 +74,7 @@ bool ExitJudge::merge(const WorldProgress& other) {
   progress_.noticed |= other.noticed;
   progress_.worlds_abandoned |= other.worlds_abandoned;
   progress_.any_survivor |= other.any_survivor;
+  progress_.unfinished_queue = std::max(progress_.unfinished_queue, other.unfinished_queue);
   add_all(progress_.leftovers, other.leftovers);
   progress_.finalized |= other.finalized;
   progress_.ended |= other.ended;
@@ -107,6 +108,7 @@ void ExitJudge::set_local(const LocalProgress& progress) {
   progress_.communicates |= progress.communicates || progress.any_survivor;
   progress_.noticed |= progress.noticed;
   progress_.any_survivor |= progress.any_survivor;
+  progress_.unfinished_queue = std::max(progress_.unfinished_queue, progress.unfinished_queue);
   if (progress.leftovers) add(progress_.leftovers, self_);
   if (progress.all_finalized) progress_.finalized.set(self_);
   note_exit(self_, progress.exit_code);

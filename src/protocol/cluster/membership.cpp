@@ -268,6 +268,10 @@ bool Membership::has_later_work() const {
          (parts_->directory.start().has_teams() || parts_->later.any_at_work());
 }
 
+bool Membership::has_ended(MachineId machine) const {
+  return parts_->first.judge.progress().ended[machine];
+}
+
 bool Membership::is_out() const { return is_expelled() || parts_->gossip.roster().has_resigned(); }
 
 bool Membership::is_expelled() const { return state(parts_->self) == MachineState::kExpelled; }

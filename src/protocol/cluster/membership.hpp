@@ -61,6 +61,7 @@ struct LocalProgress {
   AttemptProgress attempt;
   bool holds_output = false;     // see Machine::hold_end(); this one comes and goes
   bool has_mpi_program = false;  // some rank has loaded the library, and so may call MPI_Init
+  std::string unfinished_queue;  // one of which this machine is the host, at the job's end
 };
 
 struct Verdict {
@@ -189,6 +190,8 @@ class Membership {
   bool is_running() const;  // the job has not begun to end here
   // Another machine may have left the job already, because that is over.
   bool may_be_over() const;
+  // That machine has said that it has no more to do for the job.
+  bool has_ended(MachineId machine) const;
   // This machine has been expelled, or has resigned.
   bool is_out() const;
   bool is_expelled() const;

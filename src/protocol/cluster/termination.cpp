@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 
+#include "base/format.hpp"
 #include "protocol/checkpoint/layout.hpp"
 
 namespace tidelock::protocol::cluster {
@@ -219,8 +220,11 @@ void Termination::follow_progress(Time now) {
     missing = ~(roster_.live() | final);
   }
   if (missing.none() && roster_.live().find_first() == self_) {
-    const Verdict first = judge_.verdict(final, roster_.crashed());
-    end_job(first.status != 0 ? first : later_.verdict(), false, now);
+    Verdict verdict = judge_.verdict(final, roster_.crashed());
+    if (verdict.status == 0) verdict = later_.verdict();
+    if (verdict.status == 0 && !progress.unfinished_queue.empty())
+      verdict = {1, formatted("the job left queue '{}' unfinished", progress.unfinished_queue)};
+    end_job(verdict, false, now);
   } else if (missing.none() || !missing.is_subset_of(roster_.cut_off())) {
     exit_.reset();  // its side has heard more, and may yet bring a verdict
   } else if (!exit_) {

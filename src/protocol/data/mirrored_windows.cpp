@@ -145,9 +145,10 @@ bool MirroredWindows::is_drained(Turn& turn) {
   return is_drained;
 }
 
-void MirroredWindows::for_each_served(Turn& turn, wire::MirrorUse use,
-                                      const std::function<void(std::string_view, Bytes)>& visit) {
-  parts_->enter(turn, [&] { parts_->mirrors.for_each_served(use, visit); });
+void MirroredWindows::for_each_copy(
+    Turn& turn, wire::MirrorUse use,
+    const std::function<void(const mirror::Placement&, Bytes)>& visit) {
+  parts_->enter(turn, [&] { parts_->mirrors.for_each_copy(use, visit); });
 }
 
 }  // namespace tidelock::protocol

@@ -36,10 +36,10 @@ class MirroredWindows {
   void machine_joined(Turn& turn);
   void tick(Turn& turn);
   bool is_drained(Turn& turn);
-  // The bytes of each window of that use of which this machine is the host. They may hold writes
-  // that are not yet saved.
-  void for_each_served(Turn& turn, wire::MirrorUse use,
-                       const std::function<void(std::string_view name, Bytes bytes)>& visit);
+  // The bytes of each window of that use that this machine holds. The host's may have writes that
+  // are not yet saved, and the others' may lack the latest that are.
+  void for_each_copy(Turn& turn, wire::MirrorUse use,
+                     const std::function<void(const mirror::Placement&, Bytes)>& visit);
 
  private:
   struct Parts;

@@ -158,12 +158,12 @@ void Mirrors::flush() {
   if (std::exchange(have_wishes_changed_, false)) send_wishes();
 }
 
-void Mirrors::for_each_served(wire::MirrorUse use,
-                              const std::function<void(std::string_view, Bytes)>& visit) const {
+void Mirrors::for_each_copy(wire::MirrorUse use,
+                            const std::function<void(const Placement&, Bytes)>& visit) const {
   for (const Id id : in_use_) {
     const Window& window = windows_[id];
-    if (window.copy && window.copy->sequencer && window.placement.use == number_of(use))
-      visit(window.placement.name, window.copy->state.bytes());
+    if (window.copy && window.is_held_by(self_) && window.placement.use == number_of(use))
+      visit(window.placement, window.copy->state.bytes());
   }
 }
 

@@ -32,8 +32,8 @@ class Mirrors final : Post {
   void flush();
   bool needs_flush() const { return !due_.empty() || is_review_due_ || have_wishes_changed_; }
 
-  void for_each_served(wire::MirrorUse use,
-                       const std::function<void(std::string_view, Bytes)>& visit) const;
+  void for_each_copy(wire::MirrorUse use,
+                     const std::function<void(const Placement&, Bytes)>& visit) const;
   // No copy here is needed any more, or none can be moved.
   bool is_drained() const;
 

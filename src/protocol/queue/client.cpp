@@ -51,15 +51,21 @@ std::optional<Task> Client::search(const Taker& taker) {
     calm_ = {findings.free.empty() ? losses : std::nullopt, header_.releases};
     if (header_.has_last_counted != 0) return kNone;
     if (!findings.free.empty()) {
-      const auto ready = std::ranges::find_if(findings.free, [&](Task task) { return survey.stamp(task).has_value(); });
-      if (ready != findings.free.end() && claim(taker, *ready, *survey.stamp(*ready), findings.is_seated)) {
+      const auto ready = std::ranges::find_if(
+          findings.free, [&](Task task) { return survey.stamp(task).has_value(); });
+      if (ready != findings.free.end() &&
+          claim(taker, *ready, *survey.stamp(*ready), findings.is_seated)) {
         if (*ready != layout().last()) return *ready;
         for (const Task task : survey.to_drop()) host_.begin_drop(task);
         return kLast;
       }
       // A task that is being recorded shows as such only while its stamp is read.
-      std::erase_if(stamped, [&](Task task) { return !is_being_recorded(*survey.stamp(task), self_.job, host_); });
-      add_shortlist(stamped, findings.free, round == 0 ? taker.front().seat / taker.size() : scramble(self_.rank + (round << 32)));
+      std::erase_if(stamped, [&](Task task) {
+        return !is_being_recorded(*survey.stamp(task), self_.job, host_);
+      });
+      add_shortlist(
+          stamped, findings.free,
+          round == 0 ? taker.front().seat / taker.size() : scramble(self_.rank + (round << 32)));
     } else if (header_.drawn < header_.tasks) {
       const std::optional<Task> ticket = draw(true);
       if (ticket && claim(taker, *ticket, {}, findings.is_seated)) return ticket;
@@ -127,7 +133,7 @@ void Client::seat(Epoch& epoch, const Taker& taker, std::optional<Task> task) co
 }
 
 void Client::release(const Taker& taker) {
-  if (header_.job != self_.job || taker.back().seat >= header_.seats) header_ = read_header(host_);
+  if (header_.job != self_.job || taker.back().seat >= header_.seats) header();
   if (header_.job != self_.job) return;
   Taker seated = taker;
   std::erase_if(seated, [&](const Member& member) { return member.seat >= header_.seats; });
@@ -146,14 +152,8 @@ bool Client::has_news() {
          (watched_ && (done & Masks::bit_of(*watched_)) != 0) || has_losses_changed();
 }
 
-// A job's first take settles the number of tasks.
-const Header& Client::header() {
-  if (header_.job != self_.job) header_ = read_header(host_);
-  return header_;
-}
-
 const Header& Client::header_with(Task task) {
-  if (task < 0 || task >= header_.tasks) header_ = read_header(host_);
+  if (task < 0 || task >= header_.tasks) header();
   if (task < 0 || task >= header_.tasks)
     throw Refusal(formatted("has {} tasks, so none has the number {}", header_.tasks, task));
   return header_;
@@ -171,7 +171,7 @@ bool Client::record(Task task, Bytes result, const Taker& holders, bool may_have
     epoch.push_back({.kind = Kind::kPut, .offset = layout().result(task), .in = result});
     epoch.push_back({Kind::kOr, layout().done_mask(task), {Masks::bit_of(task)}});
   }
-  if (!holders.empty()) header();
+  if (!holders.empty() && header_.job != self_.job) header();
   seat(epoch, holders, std::nullopt);
   complete(host_, epoch);
   point("queue_recorded");

@@ -42,8 +42,9 @@ class Client {
   // Whether the task that take() last gave had been handed out before.
   bool has_taken_over() const { return has_taken_over_; }
 
-  // It has no format yet if the first take is still under way.
-  const Header& header();
+  // Reads it. It has no tasks yet if the first take is still under way.
+  const Header& header() { return header_ = read_header(host_); }
+  // Reads it only if need be.
   const Header& header_with(Task task);
   // Returns whether this is the task's first result. `holders` is empty unless they hold it.
   bool record(Task task, Bytes result, const Taker& holders, bool may_have_checkpoint);
@@ -76,7 +77,7 @@ class Client {
   const Self self_;
   Header header_;  // as last read
   Calm calm_;
-  std::optional<Task> ticket_;  // drawn, and not yet tried
+  std::optional<Task> ticket_;   // drawn, and not yet tried
   std::optional<Task> watched_;  // by a taker that waits
   Word claims_ = 0;
   Task claimed_ = kNone;  // last

@@ -102,9 +102,8 @@ Survey::Findings Survey::findings_for(const Taker& taker, Host& host) const {
   Findings findings;
   std::map<Task, Right> rights;
   for (const Task task : undone_and_offered()) {
-    const bool was_handed_out =
-        task == layout_.last() ||
-        (masks_[task / Masks::kTasks].handed_out & Masks::bit_of(task)) != 0;
+    const bool was_handed_out = task == layout_.last() || (masks_[task / Masks::kTasks].handed_out &
+                                                           Masks::bit_of(task)) != 0;
     rights.emplace_hint(rights.end(), task, was_handed_out ? Right::kOrphan : Right::kUnclaimed);
   }
   for (std::int64_t number = 0; number < std::ssize(seats_); ++number) {

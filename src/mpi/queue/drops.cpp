@@ -1,0 +1,70 @@
+#include "mpi/queue/drops.hpp"
+
+#include "mpi/core/error.hpp"
+#include "mpi/port/channel.hpp"
+#include "mpi/port/waiting.hpp"
+
+namespace tidelock::mpi::queue {
+namespace {
+
+using checkpoint::CheckpointCall;
+using checkpoint::Name;
+using checkpoint::Outcome;
+
+wire::CheckpointCall request(checkpoint::Task task, std::string_view name) {
+  return {.call = fresh_contexts(1), .task = task, .name = Name::of(name)};
+}
+
+// Whether it has succeeded, once it has ended.
+std::optional<bool> test(CheckpointCall& call) try {
+  const std::optional<Outcome> outcome = call.test(comm_of(MPI_COMM_SELF));
+  if (outcome == Outcome::kNone && !port::lost_majority() && !port::expelled()) return std::nullopt;
+  return outcome == Outcome::kDone;
+} catch (const Error&) {
+  return false;
+}
+
+}  // namespace
+
+std::string checkpoint_name(std::string_view queue, protocol::queue::Task task) {
+  return formatted("{}/{}", queue, task);
+}
+
+void Drops::begin(protocol::queue::Task task) {
+  const std::string name = checkpoint_name(queue_, task);
+  if (name.size() > Name::kLongest) return dropped_.push_back(task);
+  const Outcome outcome = checkpoint::run_alone(request(checkpoint::Task::kForget, name)).outcome;
+  if (port::channel.page->folder_job == 0) {
+    if (outcome == Outcome::kDone) dropped_.push_back(task);
+    return;
+  }
+  unsynced_.push_back(task);
+  schedule();
+  advance();
+}
+
+void Drops::advance() {
+  if (const std::optional<bool> is_synced = sync_ ? test(*sync_) : std::nullopt) {
+    sync_.reset();
+    if (!*is_synced) syncing_.clear();
+    for (const protocol::queue::Task task : std::exchange(syncing_, {}))
+      dropping_.emplace_back(task, request(checkpoint::Task::kDrop, checkpoint_name(queue_, task)));
+  }
+  if (!sync_ && !unsynced_.empty()) {
+    syncing_.swap(unsynced_);
+    sync_.emplace(request(checkpoint::Task::kSync, queue_));
+  }
+  dropping_.remove_if([this](auto& each) {
+    const std::optional<bool> is_dropped = test(each.second);
+    if (is_dropped == true) dropped_.push_back(each.first);
+    return is_dropped.has_value();
+  });
+  if (!sync_ && dropping_.empty()) unschedule();
+}
+
+void Drops::await() const {
+  port::wait_until([this] { return !sync_ && dropping_.empty(); },
+                   [] { return port::Awaited{port::Activity::kCollective}; });
+}
+
+}  // namespace tidelock::mpi::queue

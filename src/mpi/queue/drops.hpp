@@ -1,0 +1,39 @@
+// Drops the checkpoints of tasks that are done: from memory at once, and from the checkpoint folder
+// once that has their results. No call but MPI_Finalize waits for the disk.
+#pragma once
+
+#include <list>
+#include <string>
+
+#include "mpi/checkpoint/checkpoint_call.hpp"
+#include "mpi/message/progress.hpp"
+#include "protocol/queue/layout.hpp"
+
+namespace tidelock::mpi::queue {
+
+// Of the checkpoint that belongs to a task.
+std::string checkpoint_name(std::string_view queue, protocol::queue::Task task);
+
+class Drops final : message::Task {
+ public:
+  using Tasks = std::vector<protocol::queue::Task>;
+
+  explicit Drops(std::string queue) : queue_(std::move(queue)) {}
+
+  void begin(protocol::queue::Task task);
+  void await() const;
+  // Those whose drops have succeeded since the last call.
+  Tasks take_dropped() { return std::exchange(dropped_, {}); }
+
+ private:
+  void advance() override;
+
+  const std::string queue_;
+  Tasks unsynced_;
+  Tasks syncing_;  // their results were safe before `sync_` began
+  std::optional<checkpoint::CheckpointCall> sync_;
+  std::list<std::pair<protocol::queue::Task, checkpoint::CheckpointCall>> dropping_;
+  Tasks dropped_;
+};
+
+}  // namespace tidelock::mpi::queue

@@ -1,0 +1,117 @@
+#include "mpi/queue/queue.hpp"
+
+#include <boost/scope_exit.hpp>
+#include <charconv>
+#include <cstring>
+
+#include "mpi/checkpoint/joint_call.hpp"
+#include "mpi/port/channel.hpp"
+#include "mpi/port/port.hpp"
+#include "mpi/port/teams.hpp"
+#include "mpi/state/offers.hpp"
+
+namespace tidelock::mpi::queue {
+namespace {
+
+auto& queues = *new std::map<std::string, Queue, std::less<>>;
+
+}  // namespace
+
+Queue::Connection::Connection(const std::string& name, bool may_make)
+    : host(name, may_make),
+      client(host, {port::my_rank(), protocol::queue::job_word(port::channel.page->folder_job),
+                    first_seats(), port::team_count() > 0}) {}
+
+Queue& Queue::named(const char* name) {
+  constexpr std::size_t kLongest = wire::CheckpointName::kLongest;
+  const std::size_t length = strnlen(name, kLongest + 1);
+  if (length == 0 || length > kLongest)
+    throw Error(MPI_ERR_ARG, "the name of a queue has 1 to {} bytes", kLongest);
+  checkpoint::is_stale_name = is_stale_name;
+  return queues.try_emplace(name, name).first->second;
+}
+
+bool Queue::use(bool may_make, const std::function<void(Client&)>& call) {
+  const std::uint64_t turn = turns_begun_++;
+  port::wait_until([&] { return turns_ended_ == turn; });
+  BOOST_SCOPE_EXIT_ALL(this) {
+    ++turns_ended_;
+    port::wake_threads();
+  };
+  try {
+    if (!connection_) connection_ = std::make_unique<Connection>(name_, may_make);
+    call(connection_->client);
+    return true;
+  } catch (const protocol::queue::Refusal& refusal) {
+    throw Error(MPI_ERR_ARG, "queue '{}' {}", name_, refusal.what());
+  } catch (const Dropped&) {
+    connection_->host.await_drops();
+    std::exchange(connection_, nullptr)->host.close();
+    given_up_.clear();
+    return false;
+  }
+}
+
+void Queue::use_existing(const std::function<void(Client&)>& call) {
+  while (!use(false, call)) continue;
+}
+
+void Queue::settle_saves(bool are_wanted) const {
+  if (held < 0 || !has_checkpoint) return;
+  const std::string name = checkpoint_name(name_, *held);
+  are_wanted ? state::settle_saves(name) : state::abandon_saves(name);
+  checkpoint::await_results_of_saves(wire::CheckpointName::of(name));
+}
+
+void Queue::note_taken(std::optional<Task> task, GroupPtr by, bool may_have_checkpoint) {
+  has_ended = task == Client::kNone;
+  if (has_ended && held == Client::kLast && port::team_count() > 0) return;  // until its team ends
+  if (held >= 0) given_up_.insert(*held);
+  held = has_ended ? std::nullopt : task;
+  if (held) given_up_.erase(*held);
+  taker = std::move(by);
+  is_seated = !has_ended;
+  has_checkpoint = may_have_checkpoint;
+}
+
+void Queue::note_done(Task task, bool is_unseated) {
+  if (held == task) held.reset();
+  if (is_unseated) is_seated = false;
+}
+
+// A task's holder asks nobody, so that its saves never wait for the queue's host.
+bool Queue::is_stale_name(std::string_view name) {
+  const std::size_t slash = name.rfind('/');
+  const auto found = slash == name.npos ? queues.end() : queues.find(name.substr(0, slash));
+  Task task = -1;
+  std::from_chars(name.begin() + (slash + 1), name.end(), task);
+  if (found == queues.end() || task < 0 || name != checkpoint_name(found->first, task))
+    return false;
+  Queue& queue = found->second;
+  if (queue.held == task) return queue.has_checkpoint = true, false;
+  bool is_stale = false;
+  std::optional<Error> no_such_task;
+  attempt(no_such_task,
+          [&] { queue.use_existing([&](Client& client) { is_stale = client.is_done(task); }); });
+  return is_stale || queue.given_up_.contains(task);
+}
+
+// An error here means that this machine is out of the job, which frees the task too.
+void Queue::leave_all() {
+  for (auto& each : queues) {
+    Queue& queue = each.second;
+    const bool keeps_last = queue.held == Client::kLast && port::team_count() > 0;
+    std::optional<Error> ignored;
+    attempt(ignored, [&] {
+      if (queue.is_seated && queue.taker && !keeps_last) {
+        queue.settle_saves(true);
+        queue.use(false, [](Client& client) { client.release(taker_of({port::my_rank()})); });
+      }
+      if (!queue.connection_) return;
+      queue.connection_->host.await_drops();
+      if (queue.use(false, std::mem_fn(&Client::finish))) queue.connection_->host.close();
+    });
+  }
+}
+
+}  // namespace tidelock::mpi::queue

@@ -1,0 +1,66 @@
+// What a rank knows of each queue that it has named. Only a rank that acts for its communicator
+// opens the window.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "mpi/core/error.hpp"
+#include "mpi/core/group.hpp"
+#include "mpi/queue/standings.hpp"
+#include "mpi/queue/window_host.hpp"
+#include "protocol/queue/client.hpp"
+
+namespace tidelock::mpi::queue {
+
+using protocol::queue::Client;
+using protocol::queue::Task;
+
+class Queue {
+ public:
+  // Throws MPI_ERR_ARG for a bad name.
+  static Queue& named(const char* name);
+  // For MPI_Finalize: lets go of undone tasks.
+  static void leave_all();
+
+  explicit Queue(std::string name) : name_(std::move(name)) {}
+
+  const std::string& name() const { return name_; }
+
+  // Runs `call`, one thread at a time. Returns false if the queue has been dropped, so that the
+  // next use finds what has its name by then.
+  bool use(bool may_make, const std::function<void(Client&)>& call);
+  // The same for a call that needs a queue to be there.
+  void use_existing(const std::function<void(Client&)>& call);
+
+  // Waits until no save of this rank's can change the checkpoint of the task that it holds.
+  void settle_saves(bool are_wanted) const;
+  // None if a take has failed here, and may have succeeded for the other ranks.
+  void note_taken(std::optional<Task> task, GroupPtr by, bool may_have_checkpoint);
+  void note_done(Task task, bool is_unseated);
+
+  std::optional<Task> held;  // may be Client::kLast
+  GroupPtr taker;
+  bool is_seated = has_forerunner();  // it may be
+  bool has_checkpoint = false;        // the task that it holds may
+  bool has_ended = false;             // its latest take gave Client::kNone
+
+ private:
+  struct Connection {
+    Connection(const std::string& name, bool may_make);
+
+    WindowHost host;
+    Client client;
+  };
+
+  static bool is_stale_name(std::string_view name);
+
+  const std::string name_;
+  std::unique_ptr<Connection> connection_;
+  std::uint64_t turns_begun_ = 0;  // by threads, which are served in order
+  std::uint64_t turns_ended_ = 0;
+  std::set<Task> given_up_;
+};
+
+}  // namespace tidelock::mpi::queue

@@ -1,0 +1,52 @@
+// Runs a queue's epochs on its mirrored window, by the calls that any program could make.
+#pragma once
+
+#include <mpi.h>
+
+#include <string>
+
+#include "mpi/queue/drops.hpp"
+#include "protocol/queue/host.hpp"
+
+namespace tidelock::mpi::queue {
+
+// The queue was dropped after this rank had opened it.
+struct Dropped {};
+
+// Sleeps for a time that grows with `round`, and goes on handling input. `rivals` is how many ranks
+// may be polling the same window.
+void back_off(int round, std::int64_t rivals = 1);
+
+// Its calls throw Error or Dropped. If the queue is lost, they end the job.
+class WindowHost final : public protocol::queue::Host {
+ public:
+  // Throws MPI_ERR_ARG if there is no such queue, unless it may make one.
+  WindowHost(std::string name, bool may_make);
+  WindowHost(const WindowHost&) = delete;
+  WindowHost& operator=(const WindowHost&) = delete;
+
+  void await_drops() const { drops_.await(); }
+  void close();
+
+  bool run(const protocol::queue::Epoch& epoch) override;
+  bool revise(
+      const std::function<protocol::queue::Epoch(const protocol::queue::Header&)>& plan) override;
+  void grow(std::int64_t bytes) override;
+  void pause(int round) override { back_off(round); }
+  protocol::queue::Standing standing(Rank rank) override;
+  std::optional<protocol::queue::Word> losses() override;
+  void begin_drop(protocol::queue::Task task) override { drops_.begin(task); }
+  std::vector<protocol::queue::Task> take_dropped() override { return drops_.take_dropped(); }
+
+ private:
+  // Null if there is no such queue.
+  MPI_Win open(std::int64_t bytes, bool may_make) const;
+  bool try_locked(const std::function<void()>& body);
+  void issue(const protocol::queue::Operation& operation);
+
+  const std::string name_;
+  MPI_Win win_;
+  Drops drops_{name_};
+};
+
+}  // namespace tidelock::mpi::queue
