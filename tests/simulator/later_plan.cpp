@@ -19,6 +19,16 @@ WorldScript draw_script(Random& random, const Plan& plan, Time at) {
           .tolerant = random.chance(0.5)};
 }
 
+Plan plan_without_ranks(Random& random, std::size_t machines) {
+  if (machines == 0) machines = random.chance(0.05) ? 9 + random.below(12) : 2 + random.below(5);
+  Plan plan = random.chance(0.3) ? joins_plan(random, machines) : random_plan(random, machines);
+  plan.origins = plan.targets = plan.job.machine_of = {};
+  plan.worlds.clear();
+  plan.window_handler_at.reset();
+  std::erase_if(plan.faults, std::mem_fn(&Fault::hits_ranks));
+  return plan;
+}
+
 }  // namespace
 
 Plan worlds_plan(Random& random, std::size_t machines) {
@@ -48,12 +58,7 @@ Plan worlds_plan(Random& random, std::size_t machines) {
 }
 
 Plan attempts_plan(Random& random, std::size_t machines) {
-  if (machines == 0) machines = random.chance(0.05) ? 9 + random.below(12) : 2 + random.below(5);
-  Plan plan = random.chance(0.3) ? joins_plan(random, machines) : random_plan(random, machines);
-  plan.origins = plan.targets = plan.job.machine_of = {};
-  plan.worlds.clear();
-  plan.window_handler_at.reset();
-  std::erase_if(plan.faults, std::mem_fn(&Fault::hits_ranks));
+  Plan plan = plan_without_ranks(random, machines);
   std::uint32_t slots = 0;
   for (MachineEntry& machine : plan.job.machines) slots += machine.slots = 1 + random.below(3);
   const std::uint32_t ranks = 1 + random.below(std::min(slots, 5U));
@@ -61,6 +66,20 @@ Plan attempts_plan(Random& random, std::size_t machines) {
   const std::size_t members = slots / ranks * (1 + 2 * plan.finish / longest);
   plan.ensemble = {members, ranks, longest, random.chance(0.5)};
   plan.finish += 600s + static_cast<int>(members) * longest;  // by when it must be over
+  return plan;
+}
+
+Plan teams_plan(Random& random, std::size_t machines) {
+  Plan plan = plan_without_ranks(random, machines);
+  std::vector<MachineId> slots;
+  for (MachineId id = 0; MachineEntry & machine : plan.job.machines)
+    slots.insert(slots.end(), machine.slots = 1 + random.below(4), id++);
+  const auto size = static_cast<Rank>(1 + random.below(std::min<std::size_t>(slots.size(), 4)));
+  const auto count = static_cast<std::uint32_t>(1 + random.below(slots.size() / size));
+  slots.resize(std::size_t{count} * size);
+  plan.job.teams = {count, size, static_cast<std::uint32_t>(2 + random.below(6)), slots};
+  plan.ensemble = {count, size, random.pick<Time>({1s, 4s, 10s}), false, plan.finish};
+  plan.finish += timing::kTeamWait + 600s;  // by when it must be over
   return plan;
 }
 

@@ -29,10 +29,13 @@ struct EnsembleScript {
   std::uint32_t ranks = 0;
   Time longest{};  // of an attempt's ranks
   bool has_check = false;
+  Time kills_until{};  // with teams
 };
 
 // An ensemble, amid the faults, joins and drains of a random plan.
 Plan attempts_plan(Random& random, std::size_t machines);
+// The same for teams, which are killed again and again meanwhile.
+Plan teams_plan(Random& random, std::size_t machines);
 // A random plan, with spare slots, and worlds that start and end around its faults and its finish.
 Plan worlds_plan(Random& random, std::size_t machines);
 // No faults, and `count` short worlds, one after another on the same few slots.

@@ -50,6 +50,7 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "random") return draw_any_plan(seed, random, options.machines);
   if (options.scenario == "worlds") return worlds_plan(random, options.machines);
   if (options.scenario == "attempts") return attempts_plan(random, options.machines);
+  if (options.scenario == "teams") return teams_plan(random, options.machines);
   if (options.scenario == "joins") return joins_plan(random, options.machines);
   if (options.scenario == "storm") return storm_plan(random, options.machines, options.trials);
   if (options.scenario == "sponsors-crash") return sponsors_crash_plan(random);
@@ -156,7 +157,7 @@ int main(int argc, char** argv) try {
   scenarios.insert(scenarios.end(),
                    {"joins-in-delay", "slow", "in-a-row", "silent-start", "overload"});
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
-  scenarios.insert(scenarios.end(), {"rush", "attempts", "unheard-end", "unheard-death"});
+  scenarios.insert(scenarios.end(), {"rush", "attempts", "teams", "unheard-end", "unheard-death"});
   scenarios.insert(scenarios.end(), {"full-link", "full-link-loss", "shared-link"});
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");
@@ -164,7 +165,7 @@ int main(int argc, char** argv) try {
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds to run");
   app.add_option("--machines", options.machines,
-                 "Optional only for random, worlds, joins and attempts")
+                 "Optional only for random, worlds, joins, attempts and teams")
       ->check(CLI::Range(2, 5000));
   app.add_option("--victims", options.victims, "How many machines an outage hits");
   app.add_option("--trials", options.trials, "Pauses and cuts, or a series' worlds, for each seed");
@@ -197,7 +198,7 @@ int main(int argc, char** argv) try {
   CLI11_PARSE(app, argc, argv);
   const bool draws_size = options.scenario == "random" || options.scenario == "worlds" ||
                           options.scenario == "joins" || options.scenario == "sponsors-crash" ||
-                          options.scenario == "attempts";
+                          options.scenario == "attempts" || options.scenario == "teams";
   if (!draws_size && options.victims >= options.machines) {
     throw std::invalid_argument("this scenario needs --machines, and fewer --victims than that");
   }

@@ -88,26 +88,29 @@ void MembershipChecker::machine_changed(MachineId observer, MachineId subject, M
     follow_pair(observer, subject);
   }
   if (state != MachineState::kCutOff) return;
-  require(has_had_trouble_for_long() || simulation_.nodes[subject].is_gone(),
-          "m{} cut m{} off too soon", observer, subject);
+  require(
+      has_had_trouble_for(simulation_.plan.job.expel_after) || simulation_.nodes[subject].is_gone(),
+      "m{} cut m{} off too soon", observer, subject);
   saw_cut_off_.insert(observer);
   cut_off_by_[observer].set(subject);
 }
 
-// The faults must add up to --expel-after, less the time to notice that one has ended.
-bool MembershipChecker::has_had_trouble_for_long() const {
+// The faults must add up to the limit, less the time to notice that one has ended.
+bool MembershipChecker::has_had_trouble_for(Time limit) const {
   Time trouble{};
   const Time now = simulation_.scheduler.now();
   for (const Fault& fault : simulation_.plan.faults) {
     if (fault.at > now || fault.hits_ranks() || fault.kind == Kind::kSuspend) continue;
     trouble += std::min(fault.end(), now) - fault.at + 2s;
   }
-  return trouble >= simulation_.plan.soonest(simulation_.plan.job.expel_after);
+  return trouble >= simulation_.plan.soonest(limit);
 }
 
 void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
   if (!expelled_[subject] && !simulation_.nodes[subject].is_gone()) {
-    require(has_had_trouble_for_long(), "m{} expelled m{} too soon", observer, subject);
+    const Job& job = simulation_.plan.job;
+    require(has_had_trouble_for(job.has_teams() ? timing::kEarlyExpelAfter : job.expel_after),
+            "m{} expelled m{} too soon", observer, subject);
     const Fault& first = simulation_.plan.faults.at(0);
     require(!first.is_sickness() || first.machines[subject],
             "m{} was expelled in place of the sick machine", subject);

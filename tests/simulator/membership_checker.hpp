@@ -33,7 +33,7 @@ class MembershipChecker {
   void check_expulsion(MachineId observer, MachineId subject);
   void measure(MachineId observer, MachineId subject, protocol::MachineState state);
   bool is_in_contact(MachineId machine) const;
-  bool has_had_trouble_for_long() const;
+  bool has_had_trouble_for(Time limit) const;
   void check_noticed(const Fault& fault);
   void check_settled(const Fault& fault);
   void follow_pair(MachineId a, MachineId b);

@@ -5,17 +5,18 @@
 #include "protocol/cluster/membership.hpp"
 #include "simulator/attempt_checker.hpp"
 #include "simulator/model_recorder.hpp"
+#include "simulator/node_attempts.hpp"
 
 namespace tidelock::simulator {
 
-class ModelAttempts final : public protocol::AttemptHost, protocol::AttemptScheduler {
+class ModelAttempts final : public NodeAttempts, protocol::AttemptScheduler {
  public:
   ModelAttempts(Simulation& simulation, Node& node);
 
-  AttemptStory& story_of(WorldId world);
-  void start_ranks(WorldId world);
-  void tick();
-  void job_ended(const protocol::Verdict& verdict) const;
+  const WorldScript& script_of(WorldId world) override { return story_of(world).script; }
+  void start_ranks(WorldId world) override;
+  void tick() override;
+  void job_ended(const protocol::Verdict& verdict) const override;
 
  private:
   using Offers = std::vector<protocol::MachineOffer>;
@@ -36,6 +37,7 @@ class ModelAttempts final : public protocol::AttemptHost, protocol::AttemptSched
   std::vector<protocol::AttemptStart> next(const Offers& offers) override;
   std::optional<Ending> ending(const Offers& offers) override;
 
+  AttemptStory& story_of(WorldId world);
   void note_drains();
 
   struct Running {

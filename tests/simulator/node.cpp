@@ -1,6 +1,8 @@
 // The engine's turn, and what faults do to it.
 #include "simulator/node.hpp"
 
+#include "simulator/model_attempts.hpp"
+#include "simulator/model_teams.hpp"
 #include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
@@ -16,6 +18,11 @@ std::int64_t draw_drift(Simulation& simulation, MachineId id) {
          100;
 }
 
+std::unique_ptr<NodeAttempts> attempts_for(Simulation& simulation, Node& node) {
+  if (simulation.plan.job.has_teams()) return std::make_unique<ModelTeams>(simulation, node);
+  return simulation.plan.ensemble ? std::make_unique<ModelAttempts>(simulation, node) : nullptr;
+}
+
 }  // namespace
 
 Node::Node(Simulation& simulation, MachineId machine_id, const Job& job)
@@ -26,8 +33,7 @@ Node::Node(Simulation& simulation, MachineId machine_id, const Job& job)
       clock_drift_(draw_drift(simulation, id)),
       directory_(job),
       connections_(simulation, *this),
-      attempts_(simulation.plan.ensemble ? std::make_unique<ModelAttempts>(simulation, *this)
-                                         : nullptr),
+      attempts_(attempts_for(simulation, *this)),
       machine_(directory_, id, simulation.plan.one_core ? 1 : 1 + id % 3, *this, connections_),
       membership_(machine_.ask_membership([](const protocol::Membership& all) { return &all; })) {}
 
@@ -209,7 +215,7 @@ void Node::rank_failed(const protocol::RankEnd& end) {
 void Node::prepare_world(WorldId world) {
   if (!attempts_) return simulation_.later.prepare(*this, world);
   for (const Rank rank : directory_.ranks_of(world, id))
-    simulation_.later.add_rank(*this, rank, attempts_->story_of(world).script);
+    simulation_.later.add_rank(*this, rank, attempts_->script_of(world));
 }
 
 void Node::world_started(WorldId world) {

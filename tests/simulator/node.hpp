@@ -2,7 +2,7 @@
 #pragma once
 
 #include "simulator/connections.hpp"
-#include "simulator/model_attempts.hpp"
+#include "simulator/node_attempts.hpp"
 
 namespace tidelock::simulator {
 
@@ -110,7 +110,7 @@ class Node final : protocol::Machine::Host {
   std::vector<Rank> failures_;
   Directory directory_;
   Connections connections_;
-  std::unique_ptr<ModelAttempts> attempts_;  // in an ensemble
+  std::unique_ptr<NodeAttempts> attempts_;  // in an ensemble, or with teams
   protocol::Machine machine_;
   const protocol::Membership* membership_;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulator/arrivals.hpp"
+#include "simulator/attempt_checker.hpp"
 #include "simulator/excuses.hpp"
 #include "simulator/health_checker.hpp"
 #include "simulator/later_worlds.hpp"
@@ -10,6 +11,7 @@
 #include "simulator/nodes.hpp"
 #include "simulator/outcome_checker.hpp"
 #include "simulator/statistics.hpp"
+#include "simulator/team_checker.hpp"
 #include "simulator/update_checker.hpp"
 
 namespace tidelock::simulator {
@@ -45,6 +47,7 @@ class Simulation {
   LaterWorlds later{*this};
   Arrivals arrivals{*this};
   AttemptChecker attempts{*this};
+  TeamChecker teams{*this};
   Nodes nodes;
   std::deque<ModelRank> ranks;
   std::vector<Save> saves;

@@ -62,3 +62,12 @@ def test_a_short_cut_amid_many_ballots_names_no_machine_as_lossy(mpi):
 
 def test_a_machine_that_missed_an_ensembles_end_does_not_go_on_alone(mpi):
     assert figure(simulate(mpi, "attempts", "--seed", 1924100108), "failures") == 0
+
+
+def test_teams_start_again_amid_faults_until_all_are_done(mpi):
+    output = simulate(mpi, "teams", "--seeds", 60)
+    for cause in "done program killed stalled machine".split():
+        assert figure(output, f"teams that ended with {cause}") > 0
+    assert figure(output, "teams found waiting") > 0
+    for end in ("saw every team done", "saw a team fail", "gave up waiting", "left their teams"):
+        assert figure(output, f"machines that {end}") > 0
