@@ -103,6 +103,7 @@ class Loop final : public Engine, Machine::Host {
   void doom_attempt(WorldId id, const protocol::AttemptResult& why) override {
     machine_.doom_attempt(id, why);
   }
+  bool is_moving(WorldId id) const override { return machine_.is_moving(id); }
   void stop_teams() override { machine_.stop_teams(); }
   void doubt_attempt(WorldId id, const std::string& why) override {
     machine_.doubt_attempt(id, why);

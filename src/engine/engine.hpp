@@ -63,8 +63,9 @@ class Engine {
   virtual void close_slots() = 0;
   virtual void abort_job(const protocol::Verdict& verdict) = 0;
   virtual void abort_world(WorldId world, const protocol::Verdict& verdict) = 0;
-  // See protocol::Machine for these five.
+  // See protocol::Machine for these six.
   virtual void stop_teams() = 0;
+  virtual bool is_moving(WorldId world) const = 0;
   virtual void stop_attempt(WorldId world, protocol::AttemptCause cause,
                             const std::string& why) = 0;
   virtual void doom_attempt(WorldId world, const protocol::AttemptResult& why) = 0;

@@ -180,6 +180,7 @@ void Machine::tick() {
   tell_finalized();
   follow_last_writes();
   judge_queues();
+  if (has_teams()) follow_moves();
   follow_drain();
   lead_.is_due = true;
 }

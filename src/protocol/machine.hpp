@@ -138,6 +138,8 @@ class Machine : Membership::Host,
   void step_ended(WorldId id, const Verdict& verdict);
   // The job is being stopped, so it ends with the attempts that run.
   void stop_teams();
+  // Whether the team has been asked to save, so that it can start again elsewhere.
+  bool is_moving(WorldId id) const { return worlds_.at(id).attempt.saver.has_value(); }
   // The team of this local rank has finished a task, or saved at a higher step.
   void note_progress(Rank rank);
   // See Membership for these five.
@@ -200,6 +202,7 @@ class Machine : Membership::Host,
     Stage stage = Stage::kOver;       // as for any other world
     std::optional<AttemptStep> step;  // that the host is running
     std::optional<Time> aborted_at;
+    std::optional<Rank> saver;  // that has been asked for a save, after which its team moves
     bool is_warned = false;
     bool is_killed = false;
   };
@@ -290,6 +293,9 @@ class Machine : Membership::Host,
   void team_ended(WorldId world, const AttemptResult& result);
   void note_waiting_teams(const std::vector<AttemptStart>& starts);
   void foresee_waits();
+  std::optional<Rank> offering_rank(const LocalWorld& world);
+  std::set<WorldId> teams_to_move();
+  void follow_moves();
 
   // queues.cpp
   void follow_queue(const mirror::Placement& placement);
@@ -372,6 +378,7 @@ class Machine : Membership::Host,
   void silent_machine_awaited(MachineId machine) override;
   void follow_machine(MachineId machine, MachineState state);
   void tick_peers();
+  void tell_of_repairs();
   void membership_questioned() override;
   void seek_vouchers();
   void send_vouch(MachineId to, const wire::Vouch& vouch, Standing::Way way);
@@ -412,6 +419,9 @@ class Machine : Membership::Host,
   AttemptHost* const attempts_ = host_.attempts();
   Lead lead_;
   std::vector<wire::TeamState> teams_{directory_.start().teams.count};
+  std::set<WorldId> team_worlds_;  // that run, on any machine
+  Time look_for_moves_at_{};
+  bool is_closing_ = false;  // its host has had SIGTERM
   EngineClock clock_;
   LeaseClock lease_clock_;
   PathLoad path_load_;
@@ -427,6 +437,7 @@ class Machine : Membership::Host,
 
   Table<Peer> peers_;
   std::vector<MachineId> giving_up_;
+  Time tell_repairs_at_{};
   Standing standing_{directory_, self_};
   Revocations revocations_{directory_, self_, *this};
 

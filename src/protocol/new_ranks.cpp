@@ -39,7 +39,10 @@ void Machine::request_world(const WorldRequest& request) {
   tell_membership(&Membership::request_world, request);
 }
 
-void Machine::close_slots() { tell_membership(&Membership::close_slots); }
+void Machine::close_slots() {
+  is_closing_ = true;
+  tell_membership(&Membership::close_slots);
+}
 
 // On a thread of the data path.
 bool Machine::take_request(const wire::Record& record) {

@@ -186,7 +186,18 @@ void Machine::from_engine(MachineId from, const wire::Record& record) {
   }
 }
 
+// A silent machine may have the last copies, so the job then waits for it as long as it may.
+void Machine::tell_of_repairs() {
+  if (running() < tell_repairs_at_) return;
+  tell_repairs_at_ = running() + timing::kTellRepairsEvery;
+  bool any_silent = false;
+  for (const Peer& peer : peers_) any_silent |= peer.state == MachineState::kUnreachable;
+  if (any_silent && (stores_.knows_of_repairs(turn_) || mirrors_.knows_of_repairs(turn_)))
+    tell_membership(&Membership::announce_repairs);
+}
+
 void Machine::tick_peers() {
+  tell_of_repairs();
   seek_vouchers();
   tell_membership(&Membership::set_path_full, path_load_.is_full(running()));
   for (const MachineId machine : data_.links().machines_in_tick()) {

@@ -1,4 +1,6 @@
 // What a machine does for teams beyond what it does for any attempt.
+#include "base/format.hpp"
+#include "protocol/checkpoint/pacer.hpp"
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
@@ -7,6 +9,7 @@ namespace {
 using Stage = wire::TeamState::Stage;
 
 constexpr Time kForeseeEvery = 500ms;
+constexpr Time kLookForMovesEvery = 100ms;
 
 }  // namespace
 
@@ -14,6 +17,7 @@ void Machine::team_started(WorldId world) {
   const auto [team, number] = AttemptId::of(directory_.world(world));
   teams_[team] = {number, Stage::kRunning, teams_[team].stage == Stage::kWaiting};
   lead_.unstarted.erase(team);
+  team_worlds_.insert(world);
   host_.write_team(team, teams_[team]);
   attempts_->team_started(world);
 }
@@ -23,6 +27,7 @@ void Machine::team_ended(WorldId world, const AttemptResult& result) {
   const bool is_done = result.cause == AttemptCause::kNone;
   teams_[team].stage = is_done ? Stage::kDone : Stage::kStarting;
   if (!is_done) lead_.unstarted.insert(team);
+  team_worlds_.erase(world);
   lead_.foresee_at = running();
   host_.write_team(team, teams_[team]);
   attempts_->team_ended(world, result);
@@ -47,6 +52,67 @@ void Machine::foresee_waits() {
   if (has_errands()) return;
   lead_.foresee_at = running() + kForeseeEvery;
   note_waiting_teams(attempts_->scheduler().next(offers));
+}
+
+std::optional<Rank> Machine::offering_rank(const LocalWorld& world) {
+  const auto found = std::ranges::find_if(world.ranks, [this](const LocalRank& each) {
+    return !each.finalized && stores_.pacer().offers(each.rank);
+  });
+  return found == world.ranks.end() ? std::nullopt : std::optional(found->rank);
+}
+
+// Those for whose ranks on draining and slow machines there is room on good ones. Every machine
+// deals the free slots out in the same order, so two do not count on the same. A team that is
+// between attempts comes first.
+std::set<WorldId> Machine::teams_to_move() {
+  if (is_closing_) return team_worlds_;  // with a save, they lose less even if they must wait
+  if (!lead_.unstarted.empty()) return {};
+  std::uint64_t free = 0;
+  for (const MachineOffer& offer : ask_membership(std::mem_fn(&Membership::offers))) {
+    for (const SlotRun& run : offer.free)
+      free += offer.state == MachineOffer::State::kOpen ? run.count : 0;
+  }
+  std::set<WorldId> found;
+  for (auto id = team_worlds_.begin(); id != team_worlds_.end() && free > 0; ++id) {
+    if (const auto here = worlds_.find(*id); here != worlds_.end() && !offering_rank(here->second))
+      continue;
+    std::uint64_t leaving = 0;
+    for (Rank rank = directory_.world(*id).first; rank < directory_.world(*id).end; ++rank)
+      leaving += health(directory_.machine_of(rank)).summary() == Health::kGood ? 0 : 1;
+    if (leaving == 0 || leaving > free) continue;
+    free -= leaving;
+    found.insert(*id);
+  }
+  return has_errands() ? std::set<WorldId>{} : found;
+}
+
+// A move is a kill right after a save.
+void Machine::follow_moves() {
+  if (running() < look_for_moves_at_) return;
+  look_for_moves_at_ = running() + kLookForMovesEvery;
+  const Health own = health(self_).summary();
+  const bool any_offers =
+      own != Health::kGood && std::ranges::any_of(worlds_, [this](const auto& each) {
+        return offering_rank(each.second).has_value();
+      });
+  const std::set<WorldId> movers = any_offers ? teams_to_move() : std::set<WorldId>{};
+  // A save that is done while other teams start is still good a moment later.
+  const bool is_settling =
+      std::ranges::count(teams_, Stage::kStarting, &wire::TeamState::stage) > 0 || has_errands();
+  for (auto& [id, world] : worlds_) {
+    LocalAttempt& attempt = world.attempt;
+    if (!movers.contains(id) || attempt.is_killed || attempt.is_warned || !offering_rank(world)) {
+      if (!is_settling) attempt.saver.reset();
+    } else if (!attempt.saver) {
+      attempt.saver = offering_rank(world);
+      stores_.pacer().ask_to_save(*attempt.saver);
+    } else if (!stores_.pacer().owes_save(*attempt.saver) && !local(*attempt.saver).ended) {
+      const bool drains = own == Health::kDraining;
+      doom_attempt(id, {.cause = drains ? AttemptCause::kDrained : AttemptCause::kSlow,
+                        .reason = formatted("{} is {}", directory_.machine(self_).name,
+                                            drains ? "draining" : "slow")});
+    }
+  }
 }
 
 void Machine::note_progress(Rank rank) {

@@ -12,7 +12,8 @@ inline constexpr Time kHarmless = 2s;    // a pause or cut of this length goes u
 inline constexpr Time kBound = 5s;       // from a fault until its locks are free and its calls fail
 inline constexpr Time kPairBound = 10s;  // the same, if only one pair of machines cannot talk
 inline constexpr Time kLeastExpelAfter = 5s;
-inline constexpr Time kExpelledStay = 10s;  // until an expelled machine ends its ranks
+inline constexpr Time kEarlyExpelAfter = 4s;  // see Roster::dispensable()
+inline constexpr Time kExpelledStay = 10s;    // until an expelled machine ends its ranks
 
 // The engine.
 inline constexpr Time kTick = 20ms;
@@ -133,11 +134,16 @@ inline constexpr Time kTrialsTake = 1s;  // from a complaint until their results
 // When a partition heals, machines come back into view over a second or two. A majority that has
 // just formed must not expel those that are merely next.
 inline constexpr Time kNewMajorityWait = 3s;
+// While a machine is silent, one whose copies await a repair says so this often. That holds off an
+// early expulsion for the second time.
+inline constexpr Time kTellRepairsEvery = 100ms;
+inline constexpr Time kRepairsMemory = 600ms;
 inline constexpr Time kBallotPatience = 1s;  // before another is begun, in a small job
 inline constexpr Time kPauseLimit = 3s;      // for a rank
 static_assert(kHarmless + 2 * kStampLag < kSilenceLimit && kSilenceLimit + kPromise < kBound);
 static_assert(kSilenceLimit + 2 * kStampLag < kBound, "behind a full path with a short queue");
-static_assert(kSilenceLimit < kLeastExpelAfter && kSilenceLimit < 255 * kBeat);
+static_assert(kSilenceLimit < kEarlyExpelAfter && kEarlyExpelAfter < kLeastExpelAfter &&
+              kSilenceLimit < 255 * kBeat);
 static_assert(kLongestRoundTrip < kRevivingAge && kRevivingAge + kStampLag < kSilenceLimit);
 static_assert(kLongestRoundTrip >= kLease);
 static_assert(kPromiseInStall >= kHarmless && kPromiseInStall + kPromise < kSilenceLimit);
@@ -150,7 +156,7 @@ inline constexpr Time kDetourAfter = kStallLimit + 1s;
 // An epoch of this age asks for progress before it unlocks, since its machine may have been
 // expelled.
 inline constexpr Time kOldEpoch = 3s;
-static_assert(kOldEpoch < kLeastExpelAfter && kStuckAfter + kSilenceLimit < kBound);
+static_assert(kOldEpoch < kEarlyExpelAfter && kStuckAfter + kSilenceLimit < kBound);
 static_assert(kHarmless < kPauseLimit && kPauseLimit < kBound);
 
 // After a silence has held up a lock's queue, a waiter keeps its place for this long unheard.

@@ -39,6 +39,10 @@ class Teams:
         self.processes.append(job)
         return job
 
+    def start_share(self, net, host, options, *command):
+        share = f"--hostfile {net.hostfile} --self {net.addresses[host]} --key-file {net.key_file}"
+        return self.start(f"{options} {share}", *command, prefix=net.prefix(host))
+
     @property
     def output(self):
         return "".join(process.output for process in self.processes)
@@ -48,7 +52,9 @@ class Teams:
 
     def cue(self, text, team=None, attempt=1):
         (self.home / "cue").write_text(text)
-        (self.home / "cue").rename(self.home / "cues" / ("all" if team is None else f"{team}.{attempt}"))
+        (self.home / "cue").rename(
+            self.home / "cues" / ("all" if team is None else f"{team}.{attempt}")
+        )
 
     def await_output(self, probe):
         def result():
@@ -64,18 +70,30 @@ class Teams:
         line = r"rank (\d+) of (\d+) in \d+ is process (\d+) in group (\d+) on (\S+)\n"
 
         def complete(output):
-            found = sorted(re.findall(rf"team {team} attempt {attempt} {line}", output), key=lambda each: int(each[0]))
+            found = sorted(
+                re.findall(rf"team {team} attempt {attempt} {line}", output),
+                key=lambda each: int(each[0]),
+            )
             return found and len(found) == int(found[0][1]) and found
 
-        return [Place(int(pid), int(group), host) for _, _, pid, group, host in self.await_output(complete)]
+        return [
+            Place(int(pid), int(group), host)
+            for _, _, pid, group, host in self.await_output(complete)
+        ]
 
     def machines(self, team, attempt=1):
         return [place.machine for place in self.places(team, attempt)]
 
+    def restored_step(self, team, attempt):
+        line = rf"team {team} attempt {attempt} rank 0 restored step (-?\d+)\n"
+        return int(self.await_output(lambda output: re.search(line, output))[1])
+
     def order(self, text, team, attempt=1):
         """Gives a cue, and waits until rank 0 has obeyed it."""
         self.cue(text, team, attempt)
-        self.await_output(lambda output: f"team {team} attempt {attempt} rank 0 obeyed {text}\n" in output)
+        self.await_output(
+            lambda output: f"team {team} attempt {attempt} rank 0 obeyed {text}\n" in output
+        )
 
     def kill(self, team, attempt=1, rank=-1):
         assert not deliver(signal.SIGKILL, [self.places(team, attempt)[rank].pid])

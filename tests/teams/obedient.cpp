@@ -1,4 +1,5 @@
 // A team that meets every 10 ms, and does what the file cues/TEAM.ATTEMPT says, or else cues/all.
+// Its state is the number of those meetings. With offers=1 it offers that each time.
 #include <mpi-ext.h>
 
 #include <array>
@@ -16,15 +17,20 @@ namespace {
 int team = -1;
 int teams = -1;
 int attempt = -1;
+MPI_Count meetings = 0;
+MPI_Comm company = MPI_COMM_WORLD;  // of those that meet
+
+std::string name() { return "team " + std::to_string(team); }
 
 std::string next_cue() {
   std::array<char, 64> text{};
-  if (me == 0) {
+  if (me == 0 || company == MPI_COMM_SELF) {
     const std::string own = "cues/" + std::to_string(team) + "." + std::to_string(attempt);
-    std::ifstream(std::filesystem::exists(own) ? own : "cues/all").read(text.data(), text.size() - 1);
+    std::ifstream(std::filesystem::exists(own) ? own : "cues/all")
+        .read(text.data(), text.size() - 1);
   }
-  MPI_Bcast(text.data(), text.size(), MPI_CHAR, 0, MPI_COMM_WORLD);
-  MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Bcast(text.data(), text.size(), MPI_CHAR, 0, company);
+  MPI_Barrier(company);
   return text.data();
 }
 
@@ -39,6 +45,8 @@ void obey(const std::string& verb, int number) {
   if (verb == "raise" && is_last) CHECK_EQ(raise(number), 0);
   if (verb == "err" && is_last) MPI_Send(nullptr, 0, MPI_INT, ranks, 0, MPI_COMM_WORLD);
   if (verb == "evict" && me == 0) MPIX_Comm_evict(MPI_COMM_WORLD, number);
+  if (verb == "part") company = MPI_COMM_SELF;
+  if (verb == "save") MPIX_State_save(MPI_COMM_WORLD, name().c_str(), number);
   if (verb == "read") say("read '" + std::string(std::istreambuf_iterator(std::cin), {}) + "'");
 }
 
@@ -51,10 +59,20 @@ int main(int argc, char** argv) {
   join_job(argc, argv);
   if (option("on_sigterm", "") == "exit") CHECK(std::signal(SIGTERM, leave) != SIG_ERR);
   CHECK_MPI(MPIX_Team_info(&team, &teams, &attempt));
+  const bool offers = option("offers", "0") == "1";
+  if (options.contains("offers")) {
+    MPI_Count step = 0;
+    MPIX_State_protect("meetings", &meetings, 1, MPI_COUNT);
+    MPIX_State_restore(MPI_COMM_WORLD, name().c_str(), &step);
+    say("restored step " + std::to_string(step));
+    if (offers && step >= 0) CHECK_EQ(meetings, step);
+  }
   barrier();
   say("of " + std::to_string(ranks) + " in " + std::to_string(teams) + " is process " +
-      std::to_string(getpid()) + " in group " + std::to_string(getpgrp()) + " on " + machine_name());
+      std::to_string(getpid()) + " in group " + std::to_string(getpgrp()) + " on " +
+      machine_name());
   for (std::string last;; sleep_for(0.01)) {
+    if (offers) MPIX_State_offer(MPI_COMM_WORLD, name().c_str(), ++meetings);
     const std::string cue = next_cue();
     if (cue == std::exchange(last, cue)) continue;
     std::string verb;

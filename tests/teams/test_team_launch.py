@@ -77,8 +77,7 @@ def test_teams_leave_slots_of_a_hostfile_empty_to_stay_whole(teams, network):
     net = network(2)
     net.hostfile.write_text("".join(f"{address} slots=3\n" for address in net.addresses))
     for host in net.hosts:
-        share = f"--hostfile {net.hostfile} --self {net.addresses[host]} --key-file {net.key_file}"
-        teams.start(f"-n 4 --team-size 2 {share}", prefix=net.prefix(host))
+        teams.start_share(net, host, "-n 4 --team-size 2")
     for team in net.hosts:
         assert {place.host for place in teams.places(team)} == {net.addresses[team]}
     teams.finish()
@@ -87,7 +86,9 @@ def test_teams_leave_slots_of_a_hostfile_empty_to_stay_whole(teams, network):
 
 def test_every_attempt_has_the_jobs_directory_environment_and_output(teams):
     script = 'echo "$PWD $ONE $TWO"; echo complaint >&2; exec "$0"'
-    teams.start("-n 2 --team-size 2 -l -x TWO=2", "sh", "-c", script, teams.program, env={"ONE": "1"})
+    teams.start(
+        "-n 2 --team-size 2 -l -x TWO=2", "sh", "-c", script, teams.program, env={"ONE": "1"}
+    )
     teams.kill(0)
     teams.places(0, 2)
     result = teams.finish()
@@ -129,14 +130,20 @@ def test_status_and_events_name_teams_and_attempts(teams):
     assert f"team 1 started again on {host}" in result.stderr
     starts = sorted((each["team"], each["attempt"]) for each in teams.events("team_started"))
     assert starts == [(0, 1), (1, 1), (1, 2)]
-    ends = sorted((each["team"], each["attempt"], each["cause"]) for each in teams.events("team_ended"))
+    ends = sorted(
+        (each["team"], each["attempt"], each["cause"]) for each in teams.events("team_ended")
+    )
     assert ends == [(0, 1, "done"), (1, 1, "killed"), (1, 2, "done")]
 
 
 @pytest.mark.parametrize("on_sigterm", ["die", "exit"])
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
 def test_a_signal_to_mpiexec_ends_the_job_and_starts_no_team(teams, number, on_sigterm):
-    job = teams.start("-n 4 --team-size 2 --machines 3 --spare-machines 1", teams.program, f"on_sigterm={on_sigterm}")
+    job = teams.start(
+        "-n 4 --team-size 2 --machines 3 --spare-machines 1",
+        teams.program,
+        f"on_sigterm={on_sigterm}",
+    )
     teams.places(0), teams.places(1)
     deliver(number, [job.pid])
     assert teams.end(128 + number).seconds < 20, "it waited for the time that ranks have to save"

@@ -1,5 +1,6 @@
 """Which faults start a team again, where it then lies, and which end the job."""
 
+import json
 import re
 import signal
 import time
@@ -115,7 +116,7 @@ def test_an_abort_after_a_pause_ends_only_that_attempt(teams):
 
 
 def test_an_abort_after_a_silence_ends_only_that_attempt(teams):
-    teams.start("-n 3 --team-size 3 --machines 3 --expel-after 60")
+    teams.start("-n 2 --team-size 2 --machines 2 --expel-after 60")  # so nobody has a majority
     silent = teams.places(0)[1]
     teams.signal_machine(silent, signal.SIGSTOP)
     teams.await_event("machine_unreachable", host=silent.host)
@@ -125,7 +126,9 @@ def test_an_abort_after_a_silence_ends_only_that_attempt(teams):
     teams.finish()
 
 
-@pytest.mark.parametrize(("option", "limit"), [("", 5), ("--max-restarts 0", 0), ("--max-restarts 2", 2)])
+@pytest.mark.parametrize(
+    ("option", "limit"), [("", 5), ("--max-restarts 0", 0), ("--max-restarts 2", 2)]
+)
 def test_a_team_that_is_killed_too_often_fails_the_job(teams, option, limit):
     teams.start(f"{TWO_TEAMS} {option}")
     teams.cue("finish", 0)
@@ -144,6 +147,41 @@ def test_only_the_loss_of_its_own_machine_starts_a_teams_count_again(teams):
     teams.places(1, 2)
     teams.kill(0, 4)
     assert "team 0 was killed more than 1 time in a row" in teams.end(137).stderr
+
+
+def test_only_its_own_save_at_a_higher_step_starts_a_teams_count_again(teams):
+    teams.start(f"{TWO_TEAMS} --max-restarts 1", teams.program, "offers=0")
+    for attempt, step in enumerate([5, 6, 7], 1):
+        teams.order(f"save {step}", 1, attempt)
+        teams.await_event("save", name="team 1", step=step)
+        teams.kill(1, attempt)
+        assert teams.restored_step(1, attempt + 1) == step
+    teams.order("save 9", 0)
+    teams.order("save 7", 1, 4)
+    teams.kill(1, 4)
+    assert "team 1 was killed more than 1 time in a row" in teams.end(137).stderr
+
+
+def test_a_team_that_waits_keeps_its_save(teams):
+    teams.start("-n 6 --team-size 2 --machines 3", teams.program, "offers=0")
+    teams.order("save 3", 1)
+    teams.crash(teams.places(1)[0])
+    teams.await_event("team_waiting", team=1)
+    teams.cue("finish", 0)
+    assert teams.restored_step(1, 2) == 3
+    teams.finish()
+
+
+def test_the_folder_has_the_last_saves_of_a_job_whose_teams_were_all_struck(teams):
+    options = f"{TWO_TEAMS} --checkpoint-dir saves"
+    teams.start(options, teams.program, "offers=0")
+    teams.kill(0), teams.kill(1)
+    for team in (0, 1):
+        teams.order(f"save {team + 4}", team, 2)
+        teams.cue("finish", team, 2)
+    teams.end(0)
+    listed = json.loads(teams.tool("checkpoints", teams.home / "saves", "--json"))["checkpoints"]
+    assert sorted((each["name"], each["step"]) for each in listed) == [("team 0", 4), ("team 1", 5)]
 
 
 def test_a_team_waits_for_the_slots_of_one_that_finishes(teams):

@@ -281,9 +281,10 @@ class MachineSupervisor final : public engine::Supervisor {
     if (attempts_ && type == "close_slots") attempts_->expect_close();
     if (attempts_ && type == "warn") attempts_->close();
     if (teams_ && type == "close_slots") teams_->expect_close();
-    if (teams_ && type == "warn") teams_->close();
+    if (teams_ && type == "warn") teams_->close(message.at("signalled"));
     if (teams_ && type == "job_ending") teams_->stop();
-    if (type == "warn") ranks_.warn(message.at("signalled"));
+    if (type == "warn" && (!teams_ || teams_->is_stopped() || message.at("signalled")))
+      ranks_.warn(message.at("signalled"));
     if (type == "warn" && disk_ != nullptr) disk_->hurried = true;
     if (type == "job_ending") ranks_.note_job_ending();
     if (type == "added") desk_->take_result(message);

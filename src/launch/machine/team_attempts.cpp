@@ -32,7 +32,8 @@ void TeamAttempts::start(engine::Engine& engine) {
   engine_ = &engine;
   errands_.watch(engine.poller(), [this] { errands_.run(); });
   signals_.emplace(engine.poller(), std::initializer_list<int>{SIGTERM}, [this](int) {
-    close();
+    had_sigterm_ = true;
+    expect_close();
     terminated_();
   });
 }
@@ -81,7 +82,7 @@ void TeamAttempts::rank_ended(Rank rank) {
   clock_.advance();
   found->second.judge_at = clock_.running() + kSignalLag;
   signals_->take_all();
-  if (drain_at_ && !found->second.is_killed) note_signal(found->first);
+  if (had_sigterm_ && !found->second.is_killed) note_signal(found->first);
 }
 
 // A scheduler may signal children before their parents. So the ends of ranks are taken for their
@@ -97,6 +98,7 @@ void TeamAttempts::judge(WorldId world) {
   Attempt& attempt = found->second;
   if (clock_.running() < attempt.judge_at && !attempt.is_struck && !attempt.dismiss_at) return;
   signals_->take_all();
+  if (had_sigterm_ && !attempt.is_struck) note_signal(world);
   attempt.awaits_judgement = false;
   engine_->step_ended(world, {});
 }
@@ -141,13 +143,20 @@ void TeamAttempts::team_waits(std::uint32_t team) {
 
 void TeamAttempts::expect_close() {
   engine_->close_slots();
-  if (!drain_at_) drain_at_ = clock_.running() + kSameSignal;
+  if (!drain_at_) drain_at_ = clock_.running() + kSignalLag;
 }
 
-void TeamAttempts::close() {
+void TeamAttempts::close(bool signalled) {
   expect_close();
   is_closed_ = true;
-  for (const auto& [world, attempt] : attempts_) note_signal(world);
+  are_ranks_signalled_ = signalled;
+  for (const auto& [world, attempt] : attempts_) {
+    if (is_to_stop(world)) note_signal(world);
+  }
+}
+
+bool TeamAttempts::is_to_stop(WorldId world) const {
+  return is_stopped_ || are_ranks_signalled_ || (is_closed_ && !engine_->is_moving(world));
 }
 
 void TeamAttempts::stop() {
@@ -168,11 +177,11 @@ void TeamAttempts::tick() {
     engine_->set_draining(self_, true);
   for (auto& [world, attempt] : attempts_) {
     judge(world);
-    if (!attempt.dismiss_at && (is_closed_ || is_stopped_)) note_signal(world);
+    if (!attempt.dismiss_at && is_to_stop(world)) note_signal(world);
     if (!attempt.dismiss_at || now < *attempt.dismiss_at || is_stopped_ || attempt.is_killed)
       continue;
     const WorldEntry& entry = engine_->directory().world(world);
-    if (!is_closed_) ranks_.dismiss(entry.first, entry.end);
+    if (!are_ranks_signalled_) ranks_.dismiss(entry.first, entry.end);
     if (now >= *attempt.dismiss_at + kTimeToSave) engine_->doom_attempt(world, {});
   }
   if (now < next_watch_) return;

@@ -22,10 +22,12 @@ class TeamAttempts final : public protocol::AttemptHost, protocol::ensemble::Sch
   const protocol::ensemble::History& history() const { return scheduler_.history(); }
   // The agent has had SIGTERM. That is for this host alone, unless stop() follows.
   void expect_close();
-  // The ranks here have had it too, or are about to.
-  void close();
+  // It is time for the ranks to have it too, unless `signalled` says that they have. Teams that
+  // are saving in order to move are spared.
+  void close(bool signalled);
   // The whole job has had it.
   void stop();
+  bool is_stopped() const { return is_stopped_; }
 
   std::function<RankSpec()> specify_rank(Rank rank);
   // Before the engine is told: one that exits with 0 on SIGTERM has not finished.
@@ -57,6 +59,7 @@ class TeamAttempts final : public protocol::AttemptHost, protocol::ensemble::Sch
 
   ProcessMark mark_of_rank(Rank rank) const;
   void judge(WorldId world);
+  bool is_to_stop(WorldId world) const;
   void note_signal(WorldId world);
   void watch_pauses();
   void kill_strays();
@@ -76,7 +79,9 @@ class TeamAttempts final : public protocol::AttemptHost, protocol::ensemble::Sch
   ProcessMarks strays_;  // of killed attempts, whose other processes are yet to be killed
   std::optional<Time> drain_at_;
   Time next_watch_{};
+  bool had_sigterm_ = false;  // this process itself, and so perhaps all of the host's
   bool is_closed_ = false;
+  bool are_ranks_signalled_ = false;
   bool is_stopped_ = false;
 };
 

@@ -41,6 +41,8 @@ class Registrar : TermState {
   bool unneeded() const;
   // Whether the list is safe without this store.
   bool may_leave() const;
+  // Whether its list, which may be a replica, has a segment with one copy left.
+  bool awaits_repair() const { return !list_.segments.empty() && list_.surviving(post_) == 1; }
   bool is_moving_list() const { return is_moving_ && has_list(); }
   void describe(Snapshot& snapshot) const;
 

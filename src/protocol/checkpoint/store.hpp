@@ -35,6 +35,10 @@ class CheckpointStore {
   bool is_moving_lists() const { return !moving_.empty() && !expelled(); }
   // Its machine is draining, and no checkpoint would be less safe without this store.
   bool is_drained() const;
+  bool knows_of_repairs() const {
+    return std::ranges::any_of(registrars_,
+                               [](const auto& each) { return each.second.awaits_repair(); });
+  }
   bool wants_tick() const { return review_due_ || (cataloguer_ && cataloguer_->wants_tick()); }
   void tick();
 

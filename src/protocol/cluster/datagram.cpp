@@ -76,10 +76,11 @@ void fields(auto& io, Is<WorldReport> auto& s) {
 void fields(auto& io, Is<Parting> auto& s) { io(s.resigned); }
 void fields(auto& io, Is<CutOff> auto& s) { io(s.machines); }
 void fields(auto& io, Is<Hail> auto& s) { io(s.is_answer); }
+void fields(auto& /*io*/, Is<Repairs> auto& /*s*/) {}
 void fields(auto& io, Is<Round> auto& s) { io(s.number, s.joined, s.view, s.news_logged); }
 void fields(auto& io, Is<Datagram> auto& s) {
   io(s.heartbeat, s.ballot, s.view, s.news, s.progress, s.notice, s.parting, s.cut_off, s.hail,
-     s.round);
+     s.round, s.repairs);
 }
 
 using Count = std::uint16_t;
@@ -277,8 +278,8 @@ bool is_valid(const WorldReport& report, const Directory& directory) {
 
 bool is_valid(const Datagram& datagram, const Directory& directory) {
   const std::size_t machines = directory.machines();
-  const auto& [heartbeat, ballot, view, news, progress, notice, parting, cut_off, hail, round] =
-      datagram;
+  const auto& [heartbeat, ballot, view, news, progress, notice, parting, cut_off, hail, round,
+               repairs] = datagram;
   const auto valid_item = [&](const NewsItem& item) { return is_valid(item, directory); };
   const auto is_modest = [](const Admission& each) { return each.entry.slots <= kMostSlots; };
   const auto valid_changes = [&](const auto& section) {

@@ -235,6 +235,9 @@ struct Hail {
   bool is_answer = false;
 };
 
+// Some saved data is down to its last copies, so no silent machine is to be expelled early.
+struct Repairs {};
+
 // See Rounds.
 struct Round {
   std::uint32_t number = 0;
@@ -254,6 +257,7 @@ struct Datagram {
   std::optional<CutOff> cut_off;
   std::optional<Hail> hail;
   std::optional<Round> round;
+  std::optional<Repairs> repairs;
 };
 
 // What an MTU of 1,500 leaves after the headers of IP, UDP and DatagramSocket, and the lease clock.

@@ -14,10 +14,8 @@ bool may_end_ranks(const NewsItem& item) {
 void Doubts::screen(MachineId from, Datagram& datagram, Time now) {
   if (roster_.final()[from]) return;
   if (datagram.heartbeat) newest_view_ = std::max(newest_view_, datagram.heartbeat->view);
-  // Others may have seen a little more of the silence.
-  if (detector_.silent()[from] &&
-      now - detector_.since(from) >= roster_.expel_after() - timing::kHarmless &&
-      (datagram.heartbeat || !since_.contains(from))) {
+  // Others may have seen a little more of the silence, and an early expulsion needs no more.
+  if (detector_.silent()[from] && (datagram.heartbeat || !since_.contains(from))) {
     since_[from] = detector_.shared_clock(now);
   }
   const auto doubt = since_.find(from);

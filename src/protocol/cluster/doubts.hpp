@@ -1,4 +1,4 @@
-// Machines that have been silent for so long that a majority may have expelled them, without this
+// Machines that have been silent, so that a majority may have expelled them without this
 // machine's having heard. What they order must wait until it has had newer word from a majority.
 #pragma once
 

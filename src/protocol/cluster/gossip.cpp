@@ -37,6 +37,7 @@ void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
   }
   if (datagram.news) receive_news(from, *datagram.news, now);
   if (datagram.heartbeat) receive_heartbeat(from, *datagram.heartbeat, now);
+  if (datagram.repairs) roster_.note_repairs(now);
   if (datagram.round) receive_round(from, *datagram.round);
   if (datagram.view) receive_view(*datagram.view, now);
   if (datagram.ballot) {
@@ -157,7 +158,21 @@ void Gossip::learn(const NewsItem& item, Time now) {
     forget_news();
     owner_.heard(item);
   } else {
+    if (item.kind == NewsItem::Kind::kEvicted && item.detail < directory_.machines() &&
+        !roster_.final()[item.detail])
+      roster_.note_eviction(directory_.machine_of(item.subject), now);
     owner_.heard(item);
+  }
+}
+
+// Only the lowest live machine proposes an early expulsion, and the next may take itself for that.
+void Gossip::announce_repairs(Time now) {
+  roster_.note_repairs(now);
+  const MachineSet able = roster_.live() - roster_.resigned();
+  const auto lowest = able.find_first();
+  for (const auto to : {lowest, able.find_next(lowest)}) {
+    if (to != MachineSet::npos && to != self_)
+      send(static_cast<MachineId>(to), {.repairs = Repairs{}});
   }
 }
 

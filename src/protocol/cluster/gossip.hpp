@@ -93,6 +93,7 @@ class Gossip {
     roster_.woke(slept, now);
   }
   void excuse(MachineId machine, Time now) { detector_.excuse(machine, now); }
+  void announce_repairs(Time now);
   void set_path_full(bool is_full) { detector_.set_path_full(is_full); }
   void stop_watching(MachineId machine) { detector_.forget(machine); }
   const Detector& detector() const { return detector_; }

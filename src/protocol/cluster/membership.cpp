@@ -384,6 +384,10 @@ void Membership::announce_left(Rank rank, Time now) {
   parts_->settle(now);
 }
 
+void Membership::announce_repairs(Time now) {
+  if (is_running()) parts_->gossip.announce_repairs(now);
+}
+
 void Membership::pass_on_death(Rank rank, Time now) {
   if (is_running()) parts_->gossip.learn({NewsItem::Kind::kUnannounced, rank}, now);
   parts_->settle(now);

@@ -222,6 +222,8 @@ class Membership {
 
   // The host of a silent machine has been admitted again, so a majority expels that at once.
   void announce_replaced(MachineId machine, Time now);
+  // Some copies await a repair. To be repeated while that is so, and a machine is silent.
+  void announce_repairs(Time now);
   // For a rank whose own machine has not announced its failure in time.
   void pass_on_death(Rank rank, Time now);
   void announce_draining(MachineId machine, bool draining, Time now);

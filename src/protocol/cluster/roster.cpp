@@ -7,7 +7,8 @@ namespace tidelock::protocol::cluster {
 
 Roster::Roster(const Directory& directory, MachineId self, Detector& detector, const Stalls& stalls,
                const Views& views, Report report)
-    : self_(self),
+    : directory_(directory),
+      self_(self),
       expel_after_(directory.start().expel_after),
       detector_(detector),
       stalls_(stalls),
@@ -34,6 +35,7 @@ void Roster::make_final(MachineId machine, MachineState state) {
   if (state == MachineState::kCrashed) crashed_.set(machine);
   if (final_.test_set(machine)) return;
   detector_.forget(machine);
+  evicted_at_.erase(machine);
   set_state(machine, state);
 }
 
@@ -99,6 +101,32 @@ MachineSet Roster::suspects(Time now) const {
   return detector_.silent() | stalls_.suspects(~live(), now) | resigned();
 }
 
+// One machine, or some of one named domain of several. No copy has its twin among such machines.
+bool Roster::is_one_fault(const MachineSet& silent) const {
+  if (silent.count() == 1) return true;
+  const std::string& domain = directory_.machine(silent.find_first()).domain;
+  MachineSet inside(silent.size());
+  for_each_machine(~final_, [&](MachineId machine) {
+    inside[machine] = directory_.machine(machine).domain == domain;
+  });
+  return !domain.empty() && silent.is_subset_of(inside) && !(inside | final_).all();
+}
+
+// The silent machines that need not be given --expel-after, since their ranks start again elsewhere
+// and nothing that was saved goes with them. An eviction counts only if it cannot have got through.
+MachineSet Roster::dispensable(Time now) const {
+  MachineSet found = silent_for(timing::kEarlyExpelAfter, now);
+  if (found.none() || now < repairs_until_ || !is_one_fault(detector_.silent()))
+    return found.reset();
+  if (directory_.start().has_teams()) return found;
+  for_each_machine(MachineSet(found), [&](MachineId machine) {
+    const auto evicted = evicted_at_.find(machine);
+    found[machine] = evicted != evicted_at_.end() &&
+                     detector_.since(machine) <= evicted->second + 2 * timing::kStampLag;
+  });
+  return found;
+}
+
 Views::Opinion Roster::opinion(Time now) const {
   Views::Opinion opinion{crashed_, live(), suspects(now), MachineSet(states_.size())};
   // The lowest live machine may see things otherwise, so the others follow in widening waves.
@@ -110,7 +138,7 @@ Views::Opinion Roster::opinion(Time now) const {
     const Time age = std::max(expel_after_, timing::kPairBound) + opinion.deference;
     opinion.overdue = silent_for(expel_after_ + opinion.deference, now) |
                       stalls_.culprits(~opinion.live | resigned_, age, now);
-    if (lower.none()) opinion.overdue |= resigned();
+    if (lower.none()) opinion.overdue |= resigned() | dispensable(now);
   }
   return opinion;
 }

@@ -39,6 +39,10 @@ class Roster {
   void note_forsaken_by(const MachineSet& machines) { forsaken_by_ |= machines; }
   // A machine that still talks to this one has cut these off.
   void note_cut_off_elsewhere(const MachineSet& machines, Time now);
+  void note_eviction(MachineId machine, Time now) {
+    evicted_at_[machine] = now;
+  }  // of a rank there
+  void note_repairs(Time now) { repairs_until_ = now + timing::kRepairsMemory; }
   void woke(Time slept, Time now);
   // Brings the states that are not final up to date.
   void review(Time now);
@@ -48,8 +52,11 @@ class Roster {
 
  private:
   MachineSet silent_for(Time age, Time now) const;
+  bool is_one_fault(const MachineSet& silent) const;
+  MachineSet dispensable(Time now) const;
   void set_state(MachineId machine, MachineState state);
 
+  const Directory& directory_;
   const MachineId self_;
   const Time expel_after_;
   Detector& detector_;
@@ -65,6 +72,8 @@ class Roster {
   MachineSet forsaken_by_;
   std::map<Time, Time> sleeps_;          // the length of each recent one, by its end
   std::map<MachineId, Time> witnessed_;  // when each silence began that another saw in full
+  std::map<MachineId, Time> evicted_at_;
+  Time repairs_until_ = Time::min();
   std::optional<Time> majority_since_ = Time::min();
 };
 

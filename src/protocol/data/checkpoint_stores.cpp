@@ -374,6 +374,16 @@ void CheckpointStores::settle_questions(std::uint64_t through) {
   tick();
 }
 
+bool CheckpointStores::knows_of_repairs(Turn& turn) {
+  bool found = false;
+  for (const Local* held : by_slot_) {
+    if (held == nullptr || found) continue;
+    with_store(turn, held->slot,
+               [&](const CheckpointStore& store) { found = store.knows_of_repairs(); });
+  }
+  return found;
+}
+
 void CheckpointStores::describe(Turn& turn, Snapshot& snapshot) {
   for (const Local* held : by_slot_) {
     if (held == nullptr) continue;

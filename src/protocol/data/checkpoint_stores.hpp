@@ -52,6 +52,8 @@ class CheckpointStores {
   // Once this returns, no store touches the rank's windows.
   void end_calls(Turn& turn, Rank rank);
   void describe(Turn& turn, Snapshot& snapshot);
+  // Whether a list here has a segment with one copy left. It waits for each store.
+  bool knows_of_repairs(Turn& turn);
   checkpoint::Pacer& pacer() { return *pacer_; }
 
   // These leave the work to the workers, so that the control plane waits for no store's slice.

@@ -36,6 +36,7 @@ class MirroredWindows {
   void machine_joined(Turn& turn);
   void tick(Turn& turn);
   bool is_drained(Turn& turn);
+  bool knows_of_repairs(Turn& turn);
   // The bytes of each window of that use that this machine holds. The host's may have writes that
   // are not yet saved, and the others' may lack the latest that are.
   void for_each_copy(Turn& turn, wire::MirrorUse use,

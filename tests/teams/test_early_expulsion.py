@@ -1,0 +1,119 @@
+"""When a silent machine is expelled after 4 s, and when only after --expel-after."""
+
+import signal
+import time
+
+import pytest
+
+from harness.process import eventually, state
+
+PATIENT = "--expel-after 600"
+FIVE = "-n 4 --team-size 1 --machines 5 --spare-machines 1"
+EARLY = 6  # by when a machine is gone that is expelled after 4 s
+
+
+def freeze(teams, *places):
+    began = time.time()
+    for place in places:
+        teams.signal_machine(place, signal.SIGSTOP)
+    return began
+
+
+def outlast_early_expulsion(teams, began, *places):
+    time.sleep(max(0, began + EARLY + 1 - time.time()))
+    assert not teams.events("machine_expelled")
+    for place in places:
+        teams.signal_machine(place, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("machine", [0, 2])
+def test_one_silent_machine_is_expelled_after_four_seconds(teams, machine):
+    teams.start(f"{FIVE} {PATIENT}")
+    silent = [teams.places(team)[0] for team in range(4)][machine]
+    began = freeze(teams, silent)
+    assert teams.machines(machine, 2) == [4]
+    assert 4 <= teams.await_event("machine_expelled")["time"] - began <= EARLY
+    teams.cue("abort 9", machine)  # which the expelled attempt may still get to obey
+    teams.signal_machine(silent, signal.SIGCONT)
+    eventually(lambda: state(silent.pid) == "Z")
+    teams.finish()
+
+
+def test_a_pause_of_two_seconds_costs_nothing(teams):
+    teams.start(FIVE)
+    silent = [teams.places(team)[0] for team in range(4)][1]
+    freeze(teams, silent)
+    time.sleep(2)
+    teams.signal_machine(silent, signal.SIGCONT)
+    teams.order("go on", 1)
+    teams.cue("finish", 1)
+    teams.finish()
+    assert teams.attempts() == {0: 1, 1: 1, 2: 1, 3: 1}
+
+
+def test_two_silent_machines_get_the_whole_time(teams):
+    teams.start(f"{FIVE} {PATIENT}")
+    silent = [teams.places(team)[0] for team in range(4)][1:3]
+    began = freeze(teams, *silent)
+    outlast_early_expulsion(teams, began)
+    teams.signal_machine(silent[0], signal.SIGCONT)
+    assert teams.machines(2, 2) == [4], "the other is now the only one"
+    teams.finish()
+
+
+@pytest.mark.parametrize(
+    ("domains", "is_early"), [("abbcc", True), ("abcbc", False), ("aaaaa", False)]
+)
+def test_silent_machines_of_one_domain_of_several_are_expelled_early(
+    teams, network, domains, is_early
+):
+    net = network(5)
+    lines = (f"{address} domain={domain}\n" for address, domain in zip(net.addresses, domains))
+    net.hostfile.write_text("".join(lines))
+    for host in net.hosts:
+        teams.start_share(net, host, f"-n 5 --team-size 1 {PATIENT}")
+    silent = [teams.places(team)[0] for team in range(5)][1:3]
+    began = freeze(teams, *silent)
+    if is_early:
+        for place in silent:
+            assert (
+                4 <= teams.await_event("machine_expelled", host=place.host)["time"] - began <= EARLY
+            )
+    else:
+        outlast_early_expulsion(teams, began)
+
+
+def test_a_silent_machine_that_may_have_the_last_copy_gets_the_whole_time(teams):
+    """The second copy of a save lies half the job away."""
+    teams.start(f"-n 6 --team-size 1 --machines 6 {PATIENT}", teams.program, "offers=0")
+    places = [teams.places(team)[0] for team in range(6)]
+    teams.order("save 7", 1)
+    began = freeze(teams, places[4])
+    teams.crash(places[1])
+    outlast_early_expulsion(teams, began, places[4])
+    teams.cue("finish", 0)
+    assert teams.restored_step(1, 2) == 7
+    teams.finish()
+
+
+def test_a_job_without_teams_expels_early_only_for_an_eviction(teams):
+    teams.start(f"-n 3 --machines 3 {PATIENT}", teams.program, "errors=return")
+    silent = teams.places(0)[2]
+    teams.order("part", 0)
+    outlast_early_expulsion(teams, freeze(teams, silent))
+    teams.cue("evict 2", 0)
+    teams.await_event("machine_expelled", host=silent.host)
+    teams.cue("finish", 0)
+    teams.end(0)
+
+
+def test_an_eviction_that_took_effect_costs_a_later_silence_nothing(teams):
+    teams.start(f"-n 6 --machines 3 {PATIENT}", teams.program, "errors=return")
+    silent = teams.places(0)[4]
+    teams.order("part", 0)
+    teams.cue("evict 5", 0)
+    teams.await_event("rank_failed", rank=5)
+    time.sleep(2)
+    outlast_early_expulsion(teams, freeze(teams, silent), silent)
+    teams.cue("finish", 0)
+    teams.end(0)

@@ -1,0 +1,103 @@
+"""Teams that offer saves leave machines that are draining or slow."""
+
+import os
+import signal
+import time
+
+from harness.faults import deliver
+from harness.process import eventually, state
+from members.machines import engine_of as parent_of
+
+# No save comes by itself, so one that is restored was made for the move.
+NO_SAVES = "--checkpoint-every 600"
+SPREAD = f"-n 8 --team-size 2 --team-span 2 --machines 5 --spare-machines 1 {NO_SAVES}"
+
+
+def start(teams, options, count, offers=1):
+    teams.start(options, teams.program, f"offers={offers}")
+    for team in range(count):
+        teams.order("go on", team)
+        (teams.home / f"cues/{team}.1").unlink()
+
+
+def assert_moved(teams, team, cause, machines):
+    assert teams.machines(team, 2) == machines
+    assert teams.await_event("team_ended", team=team, attempt=1)["cause"] == cause
+    assert teams.restored_step(team, 2) > 0
+
+
+def test_teams_save_and_leave_a_draining_machine(teams):
+    start(teams, f"{SPREAD} --max-restarts 0", 4)
+    teams.tool("drain", "3")
+    for team in (2, 3):
+        assert_moved(teams, team, "drained", [2, 4])
+    teams.await_event("machine_retired", machine=3)
+    teams.finish()
+    assert teams.attempts() == {0: 1, 1: 1, 2: 2, 3: 2}
+
+
+def test_a_team_stays_on_a_draining_machine_until_there_is_room(teams):
+    start(teams, f"-n 6 --team-size 2 --machines 3 {NO_SAVES}", 3)
+    teams.tool("drain", "1")
+    teams.await_event("machine_draining")
+    time.sleep(3)  # a save for a move would begin within 2 s
+    assert not teams.events("team_ended")
+    teams.cue("finish", 2)
+    assert_moved(teams, 1, "drained", [2, 2])
+    teams.finish()
+    assert not teams.events("team_waiting")
+
+
+def test_two_draining_machines_do_not_count_on_the_same_room(teams):
+    start(teams, f"-n 6 --team-size 2 --machines 3 {NO_SAVES}", 3)
+    for machine in (1, 2):
+        teams.tool("drain", machine)
+        teams.await_event("machine_draining", machine=machine)
+    teams.cue("finish", 0)
+    assert_moved(teams, 1, "drained", [0, 0])
+    teams.cue("finish", 1, 2)
+    assert_moved(teams, 2, "drained", [0, 0])
+    teams.finish()
+    assert not teams.events("team_waiting")
+
+
+def test_a_team_that_makes_no_offers_finishes_where_it_is(teams):
+    start(teams, SPREAD, 4, offers=0)
+    teams.tool("drain", "3")
+    teams.await_event("machine_draining")
+    time.sleep(3)  # a save for a move would begin within 2 s
+    teams.finish()
+    assert teams.attempts() == {0: 1, 1: 1, 2: 1, 3: 1}
+
+
+def test_sigterm_to_one_host_drains_it(teams):
+    start(teams, SPREAD, 4)
+    engine = teams.places(2)[1].group
+    deliver(signal.SIGTERM, [parent_of(engine)])
+    for team in (2, 3):
+        assert_moved(teams, team, "drained", [2, 4])
+    eventually(lambda: state(engine) == "Z")
+    teams.finish()
+
+
+def test_sigterm_to_one_host_has_its_teams_save_even_if_they_must_then_wait(teams):
+    start(teams, f"-n 6 --team-size 2 --machines 3 {NO_SAVES}", 3)
+    deliver(signal.SIGTERM, [parent_of(teams.places(1)[0].group)])
+    teams.await_event("team_waiting", team=1)
+    teams.cue("finish", 2)
+    assert_moved(teams, 1, "drained", [2, 2])
+    teams.finish()
+
+
+def test_teams_save_and_leave_a_slow_machine(teams):
+    start(teams, SPREAD, 4)
+    group, deadline = teams.places(2)[1].group, time.monotonic() + 120
+    while not teams.events("machine_slow"):
+        assert time.monotonic() < deadline, "it was never found slow"
+        os.killpg(group, signal.SIGSTOP)
+        time.sleep(0.7)
+        os.killpg(group, signal.SIGCONT)
+        time.sleep(0.3)
+    for team in (2, 3):
+        assert_moved(teams, team, "slow", [2, 4])
+    teams.finish()
