@@ -172,6 +172,11 @@ def test_spawned_ranks_get_their_arguments_from_each_binding(mpi, tmp_path):
     mpi.run("fortran/spawn", ranks=1, machines=3, options=["--spare-machines", 2], cwd=tmp_path)
 
 
+def test_every_binding_knows_its_team_and_attempt(mpi):
+    result = mpi.run("fortran/teams", ranks=3, options=["--team-size", 1])
+    assert sorted(result.stdout.splitlines()) == ["0 3 1", "1 3 2", "2 3 1"]
+
+
 def test_every_binding_sees_a_machine_drain(mpi, tmp_path, monkeypatch):
     monkeypatch.setenv("TIDELOCK_RUN_DIR", str(tmp_path / "run"))
     job = mpi.start("fortran/health", ranks=3, machines=3)

@@ -43,6 +43,12 @@ def test_nobody_waits_for_a_rank_that_left_an_error_uncaught(start):
 
 
 @pytest.mark.unsanitized
+def test_a_rank_knows_its_team_and_attempt(start):
+    result = start("team.py", ranks=3, options=["--team-size", 1]).wait()
+    assert sorted(result.stdout.splitlines()) == ["0 3 1", "1 3 2", "2 3 1"]
+
+
+@pytest.mark.unsanitized
 def test_errors_cost_little_and_a_freed_receive_is_filled(start):
     assert start("freed.py", ranks=2).wait().stdout == "hello\n"
 

@@ -13,6 +13,7 @@ namespace {
 using protocol::AttemptCause;
 
 constexpr Time kWatchEvery = 200ms;
+constexpr Time kTimeToAsk = 1s;  // from a drain until the teams that offer saves are asked for one
 
 }  // namespace
 
@@ -156,7 +157,8 @@ void TeamAttempts::close(bool signalled) {
 }
 
 bool TeamAttempts::is_to_stop(WorldId world) const {
-  return is_stopped_ || are_ranks_signalled_ || (is_closed_ && !engine_->is_moving(world));
+  if (is_stopped_ || are_ranks_signalled_) return true;
+  return is_closed_ && clock_.running() >= *drain_at_ + kTimeToAsk && !engine_->is_moving(world);
 }
 
 void TeamAttempts::stop() {
