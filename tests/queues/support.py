@@ -1,5 +1,6 @@
 """What the tests of queues share."""
 
+import json
 import re
 import signal
 from collections import Counter
@@ -59,3 +60,13 @@ def await_take(job, **fields):
 
 def teams(size, *more):
     return ["--team-size", size, *more]
+
+
+def events(job, kind):
+    lines = job.events.read_text().split("\n")[:-1] if job.events.exists() else []
+    return [event for event in map(json.loads, lines) if event["event"] == kind]
+
+
+def holders(job):
+    """The machines that hold the queue, its host first."""
+    return eventually(lambda: events(job, "window_placed"))[-1]["holders"]

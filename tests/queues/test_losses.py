@@ -1,6 +1,5 @@
 """Queues while takers, hosts and whole jobs die."""
 
-import json
 import re
 import signal
 from collections import Counter
@@ -17,34 +16,14 @@ from queues.support import (
     await_take,
     await_takes,
     each_once,
+    events,
+    holders,
     takes,
     tasks_taken,
     teams,
 )
 
 STEPS = ["opening", "drawn", "claimed", "recording", "sealed", "recorded"]
-
-
-def events(job, kind):
-    lines = job.events.read_text().split("\n")[:-1] if job.events.exists() else []
-    return [event for event in map(json.loads, lines) if event["event"] == kind]
-
-
-def holders(job):
-    """The machines that hold the queue, its host first."""
-    return eventually(lambda: events(job, "window_placed"))[-1]["holders"]
-
-
-@pytest.fixture
-def cued(mpi, tmp_path):
-    """Starts a job whose takers hold each task until finish() is called for it, or for all."""
-
-    def start(*words, **layout):
-        job = mpi.start(PROGRAM, "works", f"cues={tmp_path}", *words, **layout)
-        job.finish = lambda task="all": (tmp_path / str(task)).touch()
-        return job
-
-    return start
 
 
 @pytest.mark.parametrize("first", [1, 2])
