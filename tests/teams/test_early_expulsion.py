@@ -117,3 +117,46 @@ def test_an_eviction_that_took_effect_costs_a_later_silence_nothing(teams):
     outlast_early_expulsion(teams, freeze(teams, silent), silent)
     teams.cue("finish", 0)
     teams.end(0)
+
+
+def test_an_expelled_host_joins_again_and_waits_longer_each_time(teams):
+    teams.start(f"-n 3 --team-size 1 --machines 3 {PATIENT}")
+    teams.places(0), teams.places(1)
+    waits = []
+    for attempt, machine in [(1, 2), (2, 3)]:
+        silent = teams.places(2, attempt)[0]
+        freeze(teams, silent)
+        teams.await_event("machine_expelled", machine=machine)
+        teams.signal_machine(silent, signal.SIGCONT)
+        woke = time.time()
+        waits.append(teams.await_event("machine_joined", machine=machine + 1)["time"] - woke)
+        assert state(silent.pid) == "Z"
+        assert teams.places(2, attempt + 1)[0].host == silent.host
+    assert waits[0] >= 1 and waits[1] >= 4
+    teams.finish()
+
+
+def test_a_host_with_its_own_mpiexec_joins_again_when_its_cut_heals(teams, network):
+    net = network(3)
+    shares = [teams.start_share(net, host, f"-n 3 --team-size 1 {PATIENT}") for host in net.hosts]
+    old = [teams.places(team)[0] for team in net.hosts][0]
+    net.isolate(0)
+    teams.await_event("machine_expelled", machine=0)
+    net.heal()
+    assert teams.places(0, 2)[0].host == old.host
+    assert state(old.pid) == "Z"
+    teams.finish()
+    for share in shares:
+        share.wait()
+
+
+def test_a_host_that_wakes_after_the_job_does_not_wait_to_join(teams, network):
+    net = network(3)
+    options = "-n 2 --team-size 1 --spare-machines 1 --expel-after 5"
+    shares = [teams.start_share(net, host, options) for host in net.hosts]
+    silent = [teams.places(team)[0] for team in (0, 1)][1]
+    freeze(teams, silent)
+    teams.places(1, 2)
+    teams.finish()
+    teams.signal_machine(silent, signal.SIGCONT)
+    assert shares[1].wait(check=False).returncode != 0

@@ -8,6 +8,7 @@
 namespace tidelock::launch {
 
 constexpr std::size_t kMembersToAsk = 8;
+constexpr std::size_t kUnheardToAsk = 64;  // many of them may have left the job
 
 std::string why_it_did_not_join(const Json& outcome) {
   if (outcome.value("reason", "").starts_with("lost contact") || outcome.value("expelled", false))
@@ -26,7 +27,7 @@ void Additions::request(Agents::Entry& through, const Json& message, bool job_is
   const auto [result, is_new] = results_.try_emplace(token);
   try {
     if (is_new && job_is_ending) throw UserError("the job is ending", 1);
-    if (is_new) start(token, message.at("host"));
+    if (is_new) start(token, locate(message.at("host")), {});
   } catch (const UserError& error) {
     result->second = {{"error", error.what()}, {"status", error.status}};
   } catch (const std::system_error& error) {
@@ -36,22 +37,32 @@ void Additions::request(Agents::Entry& through, const Json& message, bool job_is
     Agents::send(through, "added", {{"token", token}, {"result", result->second}});
 }
 
-void Additions::start(std::uint64_t token, const std::string& text) {
+void Additions::add(std::uint64_t token, const Host& host, const std::vector<Host>& others) try {
+  start(token, host, others);
+} catch (const std::runtime_error& error) {
+  results_[token] = {{"error", error.what()}};
+}
+
+Host Additions::locate(const std::string& text) const {
   if (plan_.self) {
     throw UserError(
         formatted("this job has an mpiexec on each host, so run this on the new one: "
                   "mpiexec --join {} --self HOST --key-file FILE",
                   plan_.hosts[*plan_.self].name));
   }
-  const Host host = locate_new_host(plan_, text);
+  return locate_new_host(plan_, text);
+}
+
+void Additions::start(std::uint64_t token, const Host& host, const std::vector<Host>& others) {
   std::vector<Address> members;
+  std::ranges::transform(others, std::back_inserter(members), &Host::address);
   for (const auto& [id, agent] : agents_.entries()) {
     if (!agent.joining && !agent.ended && !agent.stopped && !agents_.silent(agent))
       members.push_back(plan_.hosts[id].address);
   }
   if (members.empty()) throw UserError("mpiexec hears no machine of the job", 1);
   plan_.members.clear();
-  std::ranges::sample(members, std::back_inserter(plan_.members), kMembersToAsk,
+  std::ranges::sample(members, std::back_inserter(plan_.members), others.empty() ? kMembersToAsk : kUnheardToAsk,
                       std::mt19937_64(token));
   pending_[agents_.add(host).machine] = {
       token, clock_.running() + from_seconds(plan_.limits.start_timeout_s)};

@@ -16,6 +16,10 @@ class Additions {
       : plan_(plan), agents_(agents), clock_(clock) {}
 
   void request(Agents::Entry& through, const Json& message, bool job_is_ending);
+  // For the launcher's own wish. The host may also ask `others` to admit it.
+  void add(std::uint64_t token, const Host& host, const std::vector<Host>& others);
+  // Whether that has failed or succeeded by now.
+  bool take_result(std::uint64_t token) { return results_.erase(token) > 0; }
   // These two are for an agent that is joining.
   void succeed(Agents::Entry& agent, MachineId id);
   void fail(Agents::Entry& agent, const std::string& reason);
@@ -27,7 +31,8 @@ class Additions {
     Time deadline{};
   };
 
-  void start(std::uint64_t token, const std::string& text);
+  Host locate(const std::string& text) const;
+  void start(std::uint64_t token, const Host& host, const std::vector<Host>& others);
   void conclude(const Agents::Entry& agent, Json result);
 
   Plan& plan_;

@@ -9,6 +9,7 @@
 #include "launch/front/additions.hpp"
 #include "launch/front/job_result.hpp"
 #include "launch/front/other_hosts.hpp"
+#include "launch/front/rejoins.hpp"
 #include "launch/front/slurm_drains.hpp"
 #include "launch/front/stdin_feed.hpp"
 #include "launch/link/job_end_probe.hpp"
@@ -16,6 +17,7 @@
 #include "launch/watch/registry.hpp"
 #include "launch/watch/transcript.hpp"
 #include "launch/watch/words.hpp"
+#include "protocol/attempt_host.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -92,6 +94,8 @@ class Launcher {
     transcript_.tick(read_clock());
     stdin_.tick();
     additions_.tick();
+    if (result_.settled() || result_.foretold()) rejoins_.give_up();
+    rejoins_.tick([this] { return hosts_of_others(); });
     other_hosts_.tick(clock_.running());
     if (!started_ && clock_.running() > from_seconds(plan_.limits.start_timeout_s))
       give_up_starting();
@@ -106,6 +110,7 @@ class Launcher {
   }
 
   bool is_over() {
+    if (count(unended) == 0 && rejoins_.any_under_way()) return job_end_.job_has_ended(clock_.running());
     if (count(unended) == 0) return !goes_on_elsewhere();
     const std::size_t silent = count([&](auto& one) { return !one.ended && agents_.silent(one); });
     if (result_.settled()) {
@@ -139,6 +144,14 @@ class Launcher {
     // The job may be suspended, or this host cut off. Only closed ports prove that it has ended.
     tell_of_silence();
     return job_end_.job_has_ended(clock_.running());
+  }
+
+  std::vector<Host> hosts_of_others() {
+    std::vector<Host> hosts = other_hosts_.hosts();
+    for (MachineId place = 0; place < plan_.hosts.size(); ++place) {
+      if (!agents_.entries().contains(place)) hosts.push_back(plan_.hosts[place]);
+    }
+    return hosts;
   }
 
   void tell_of_silence() {
@@ -321,8 +334,17 @@ class Launcher {
     if (agent.ended) return;
     if (agent.joining) result_.expect_another();
     additions_.succeed(agent, id);
+    rejoins_.joined(plan_.hosts[agent.machine]);
     write_note();
     repeat_orders(agent);
+  }
+
+  // One that was cut off for long has given up without hearing of it. One that has had SIGTERM is
+  // meant to go.
+  bool has_been_expelled(const Entry& agent, const Json& outcome) const {
+    return outcome.value("status", 0) == protocol::kUnfinishedStatus && !outcome.at("majority") &&
+           !outcome.value("was_told_to_end", false) &&
+           (outcome.at("expelled") || result_.is_outlived(key_of(agent)));
   }
 
   void on_ended(Entry& agent, const Json& outcome) {
@@ -330,6 +352,7 @@ class Launcher {
     if (std::exchange(agent.ended, true)) return;
     note_outcome(id_of(agent), outcome);
     job_end_.machine_gone(id_of(agent));
+    if (plan_.has_teams() && has_been_expelled(agent, outcome)) rejoins_.expelled(plan_.hosts[agent.machine]);
     if (outcome.contains("ordered")) end_job(outcome.at("ordered"));
     const std::string why = outcome.value("lost", "");
     if (why.empty() || result_.settled()) return;
@@ -512,6 +535,7 @@ class Launcher {
   Signals signals_;
   Agents agents_;
   Additions additions_{plan_, agents_, clock_};
+  Rejoins rejoins_{plan_, additions_, clock_};
   Transcript transcript_;
   JobResult result_;
   StdinFeed stdin_;

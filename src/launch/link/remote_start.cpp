@@ -59,6 +59,7 @@ std::string invitation_to(const Plan& plan) {
   std::error_code absent;
   return pack({{"version", TIDELOCK_VERSION},
                {"plan", plan},
+               {"is_share", plan.self.has_value()},
                {"directory", fs::current_path(absent).string()},
                {"typed_directory", typed_directory().string()}});
 }
@@ -192,7 +193,9 @@ std::pair<Plan, MachineId> read_invitation(const std::string& which) {
       !real.empty() && !fs::exists(real, absent)) {
     move_paths(plan, real, invitation.at("typed_directory"));
   }
-  return {plan, parse_integer(which, kAgentOption, 0, std::ssize(plan.hosts) - 1)};
+  const MachineId machine = parse_integer(which, kAgentOption, 0, std::ssize(plan.hosts) - 1);
+  if (invitation.at("is_share")) plan.self = machine;
+  return {plan, machine};
 }
 
 }  // namespace tidelock::launch

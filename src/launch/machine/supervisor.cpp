@@ -248,6 +248,7 @@ class MachineSupervisor final : public engine::Supervisor {
           {.trouble = "the job ended before the last save of a checkpoint was known to be in " +
                       plan_.checkpoint_dir});
     }
+    if (teams_) outcome["was_told_to_end"] = teams_->is_closing();
     if (ensemble_ != nullptr) ensemble_->finish(outcome, verdict.all_ended);
     send_events();
     if (folder_ && verdict.status == 0 && !outcome.at("expelled") && folder_->has_lost_saves()) {

@@ -27,6 +27,7 @@ class TeamAttempts final : public protocol::AttemptHost, protocol::ensemble::Sch
   void close(bool signalled);
   // The whole job has had it.
   void stop();
+  bool is_closing() const { return drain_at_.has_value(); }
   bool is_stopped() const { return is_stopped_; }
 
   std::function<RankSpec()> specify_rank(Rank rank);
