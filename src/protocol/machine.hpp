@@ -463,7 +463,7 @@ class Machine : Membership::Host,
 
   DataPath data_;
   CheckpointStores stores_{data_, host_, *this};
-  MirroredWindows mirrors_{data_, *this};
+  MirroredWindows mirrors_{data_, *this, host_.disk()};
   Turn turn_;
   std::mutex membership_mutex_;  // also for advancing the clock
   Membership membership_;

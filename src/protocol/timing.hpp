@@ -58,10 +58,11 @@ inline constexpr Time kCopyAgainAfter = 1s;  // when a machine had no memory for
 static_assert(kTrimAfterDeath > std::max(kIdleAfter, 2 * kTrimEvery));
 
 // The checkpoint folder.
-inline constexpr Time kWriteEvery = 1s;        // unless somebody waits for it
-inline constexpr Time kGatherWrites = 60ms;    // for the rest of a machine's segments
-inline constexpr Time kGatherForSync = 2ms;    // the same, if somebody waits for one
-inline constexpr Time kWriteAgainAfter = 10s;  // after a failure, unless somebody waits for it
+inline constexpr Time kWriteEvery = 1s;         // unless somebody waits for it
+inline constexpr Time kGatherWrites = 60ms;     // for the rest of a machine's segments
+inline constexpr Time kGatherForSync = 2ms;     // the same, if somebody waits for one
+inline constexpr Time kWriteAgainAfter = 10s;   // after a failure, unless somebody waits for it
+inline constexpr Time kWriteWindowEvery = 10s;  // a mirrored one that has been used
 
 // The roll call.
 inline constexpr Time kCallEvery = 200ms;

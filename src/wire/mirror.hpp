@@ -14,12 +14,17 @@ constexpr bool is_mirror(Rank target) { return target >= kFirstMirror; }
 
 enum class MirrorTask : std::uint32_t {
   kOpen,
-  kFind,  // opens it, unless it would have to be made
+  kFind,   // opens it, unless it would have to be made as zeros
+  kAwait,  // opens it once another rank has made it
+  kPeek,   // only says whether this job has it
+  kLookOnDisk,
   kDrop,
+  kSync,  // this one goes to the window's own number
 };
 
-enum class MirrorUse : std::uint32_t { kPlain, kQueue };
+enum class MirrorUse : std::uint32_t { kPlain, kQueue, kAny };
 
+// It replaces the rank's call of the same number, if that still waits.
 struct MirrorCall {
   static constexpr Kind kKind = Kind::kMirrorCall;
   std::uint64_t call = 0;  // numbered by the rank
@@ -27,9 +32,10 @@ struct MirrorCall {
   MirrorUse use{};
   CheckpointName name;
 
+  bool accepts(MirrorUse found) const { return use == found || use == MirrorUse::kAny; }
   bool is_sound() const {
-    return task <= MirrorTask::kDrop && use <= MirrorUse::kQueue && name.bytes.front() != 0 &&
-           name.bytes.back() == 0;
+    return task <= MirrorTask::kDrop && (use < MirrorUse::kAny || task != MirrorTask::kOpen) &&
+           name.bytes.front() != 0 && name.bytes.back() == 0;
   }
 };
 
@@ -38,6 +44,10 @@ enum class MirrorOutcome : std::uint32_t {
   kMissing,  // no mirrored window has the name
   kLost,
   kOtherUse,
+  kNoFolder,
+  kNoSpace,
+  kFileError,
+  kCutOff,  // which the rank finds out by itself
 };
 
 struct MirrorResult {

@@ -6,6 +6,7 @@
 #include "engine/disk/disk_threads.hpp"
 #include "launch/system/patience.hpp"
 #include "protocol/disk/catalog_writer.hpp"
+#include "protocol/disk/image_names.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -27,7 +28,7 @@ void open_catalog(const Say& say, engine::Folder& folder, std::uint32_t job) {
         "{}{}; no checkpoint can be read from that folder or written to it", error.what(),
         error.code() == FileError::kUnmatched ? "" : ", and the other copy is no better"));
   }
-  if (writer.catalog()->entries.empty()) {
+  if (writer.catalog()->entries.empty() && disk::list_images(folder).empty()) {
     say(folder.path_of("") + " is new or empty, so there is no checkpoint to restore");
   }
 }

@@ -10,6 +10,7 @@
 #include "launch/system/user_error.hpp"
 #include "launch/watch/printable.hpp"
 #include "protocol/disk/contents.hpp"
+#include "protocol/mirror/image.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -35,6 +36,28 @@ std::optional<disk::Entry> verify_latest(disk::Files& files, const disk::Name& n
   return entry;
 }
 
+Json inspect_windows(disk::Files& files, std::set<std::string>& damage) {
+  Json windows = Json::array();
+  for (const auto& [name, id] : list_images(files)) {
+    Json window{{"name", name}, {"is_queue", id.use == wire::MirrorUse::kQueue},
+                {"bytes", 0},   {"reports", 0},
+                {"written", 0}, {"whole", false}};
+    try {
+      const std::vector<std::byte> file = protocol::mirror::Folder{files}.read(name);
+      const auto image = protocol::mirror::Image::decode(file, "");
+      window.update({{"bytes", image.size},
+                     {"reports", image.reports.size()},
+                     {"written", image.written_at},
+                     {"whole", true}});
+    } catch (const disk::FileError& error) {
+      if (!list_images(files).contains(name)) continue;
+      damage.insert(error.what());
+    }
+    windows.push_back(window);
+  }
+  return windows;
+}
+
 Json inspect(disk::Files& files) {
   const disk::Contents contents = read_contents(files);
   if (contents.is_new()) {
@@ -56,17 +79,26 @@ Json inspect(disk::Files& files) {
     checkpoints.push_back(describe(name, *entry, errors));
     damage.insert(errors.begin(), errors.end());
   }
-  return {{"checkpoints", checkpoints}, {"damage", damage}};
+  Json found{{"checkpoints", checkpoints}};
+  if (const Json windows = inspect_windows(files, damage); !windows.empty())
+    found["windows"] = windows;
+  found["damage"] = damage;
+  return found;
 }
 
-std::string as_table(const Json& checkpoints) {
+std::string as_table(const Json& found) {
+  Json checkpoints = found.at("checkpoints");
+  for (const Json& window : found.value("windows", Json::array())) checkpoints.push_back(window);
   static constexpr const char* kRow = "{:<24} {:>10} {:>6} {:>14}  {:<19}  {}\n";
   std::string table = formatted(kRow, "NAME", "STEP", "RANKS", "BYTES", "WRITTEN", "STATE");
   for (const Json& each : checkpoints) {
     const auto time = each.at("written").get<std::time_t>();
     std::tm local{};
-    table += formatted(kRow, printable(to_text(each.at("name"))), each.at("step").dump(),
-                       each.at("ranks").dump(), each.at("bytes").dump(),
+    table += formatted(kRow, printable(to_text(each.at("name"))),
+                       each.contains("step") ? each["step"].dump()
+                       : each.at("is_queue") ? "queue"
+                                             : "window",
+                       each.contains("ranks") ? each["ranks"].dump() : "", each.at("bytes").dump(),
                        localtime_r(&time, &local) != nullptr ? formatted("{:%F %T}", local) : "",
                        each.at("whole") ? "whole" : "damaged");
   }
@@ -78,7 +110,7 @@ std::string as_table(const Json& checkpoints) {
 bool show_checkpoints(const std::string& path, bool as_json) {
   engine::Folder folder(path);
   const Json found = inspect(folder);
-  fmt::print("{}", as_json ? to_text(found, 2) + "\n" : as_table(found.at("checkpoints")));
+  fmt::print("{}", as_json ? to_text(found, 2) + "\n" : as_table(found));
   std::fflush(stdout);
   for (const std::string text : found.at("damage")) fmt::print(stderr, "tidelock: {}\n", text);
   return found.at("damage").empty();

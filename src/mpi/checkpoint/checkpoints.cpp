@@ -1,6 +1,7 @@
 // Saving and restoring windows, and syncing and dropping checkpoints.
 #include "mpi/binding/api.hpp"
 #include "mpi/checkpoint/joint_call.hpp"
+#include "mpi/checkpoint/names.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/rma/own_epoch.hpp"
 #include "mpi/rma/pending_saves.hpp"
@@ -86,11 +87,6 @@ class BackgroundSave final : public Request, message::Task {
   Agreement agreement_;
 };
 
-void run_for_name(Task task, const char* text) {
-  const Name name = checked_name(text);
-  check(run_alone({.task = task, .name = name}).outcome, name);
-}
-
 }  // namespace
 }  // namespace tidelock::mpi::checkpoint
 
@@ -118,8 +114,8 @@ void Win_restore(MPI_Win win, const char* name, MPI_Count* step) {
   *step = restore.result.step;
 }
 
-void Checkpoint_drop(const char* name) { run_for_name(Task::kDrop, name); }
+void Checkpoint_drop(const char* name) { drop(checked_name(name)); }
 
-void Checkpoint_sync(const char* name) { run_for_name(Task::kSync, name); }
+void Checkpoint_sync(const char* name) { mpi::checkpoint::sync(checked_name(name)); }
 
 }  // namespace tidelock::api

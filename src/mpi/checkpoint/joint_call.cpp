@@ -6,6 +6,7 @@
 
 #include "base/point.hpp"
 #include "mpi/checkpoint/last_saves.hpp"
+#include "mpi/checkpoint/names.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
@@ -77,6 +78,7 @@ void JointCall::run(const char* name) {
   attempt(error, [&] {
     wish.name = request.name = checked_name(name);
     if (request.step < 0) throw Error(MPI_ERR_ARG, "step {} is negative", request.step);
+    if (is_save && comm_.rank() == 0) refuse_name_of_window(request.name);
     prepare();
     await_results_of_saves(request.name);
     wish.stale = is_stale_name != nullptr && is_stale_name(request.name.text());

@@ -1,9 +1,5 @@
 #include "mpi/rma/mirrored.hpp"
 
-#include <mpi-ext.h>
-
-#include <boost/scope_exit.hpp>
-
 #include "mpi/binding/api.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/queries.hpp"
@@ -12,48 +8,21 @@
 namespace tidelock::mpi::rma {
 namespace {
 
-using Name = wire::CheckpointName;
-using wire::MirrorOutcome;
-
-// By call, of those that wait.
-auto& results = *new std::map<std::uint64_t, std::optional<wire::MirrorResult>>;
-std::uint64_t calls = 0;
-
-wire::MirrorResult ask_engine(wire::MirrorTask task, wire::MirrorUse use, std::string_view name) {
-  if (name.empty() || name.size() > Name::kLongest) {
-    throw Error(MPI_ERR_ARG, "the name of a mirrored window has 1 to {} bytes", Name::kLongest);
-  }
-  listen();
-  const auto place = results.try_emplace(++calls).first;
-  BOOST_SCOPE_EXIT_ALL(&) { results.erase(place); };
-  port::tell_engine(wire::MirrorCall{place->first, task, use, Name::of(name)});
-  const auto is_out = [] { return port::expelled() || port::lost_majority(); };
-  port::wait_until([&] { return place->second || is_out(); }, port::undescribed);
-  if (!place->second) throw Error(MPIX_ERR_UNREACHABLE, "this machine is cut off from the job");
-  return *place->second;
-}
-
+// Of many ranks that make a window together, few wait to hear that no checkpoint has its name.
 Rank find_target(wire::MirrorTask task, wire::MirrorUse use, std::string_view name) {
-  const wire::MirrorResult result = ask_engine(task, use, name);
-  switch (result.outcome) {
-    case MirrorOutcome::kDone:
-      break;
-    case MirrorOutcome::kMissing:
-      throw Error(MPIX_ERR_NO_CHECKPOINT, "the job has nothing named '{}'", name);
-    case MirrorOutcome::kLost:
-      throw Error(MPIX_ERR_PROC_FAILED, "every copy of '{}' is lost", name);
-    case MirrorOutcome::kOtherUse:
-      throw Error(MPI_ERR_ARG, "'{}' is the name of a {}", name,
-                  use == wire::MirrorUse::kQueue ? "mirrored window" : "queue");
+  MirrorCall call(wire::MirrorTask::kFind, name, use);
+  if (call.await() == wire::MirrorOutcome::kMissing && task == wire::MirrorTask::kOpen) {
+    call.ask(wire::MirrorTask::kAwait);
+    const auto is_made = [&] { return call.test().has_value(); };
+    if (is_checkpoint(name, is_made))
+      throw Error(MPI_ERR_ARG, "'{}' is the name of a checkpoint", name);
+    if (!is_made()) call.ask(task);
   }
-  return result.target;
+  call.check();
+  return call.target();
 }
 
 }  // namespace
-
-void take_mirror_result(const wire::MirrorResult& result) {
-  if (const auto found = results.find(result.call); found != results.end()) found->second = result;
-}
 
 MPI_Win open_mirrored(std::string_view name, std::int64_t size, int unit, const Info& hints,
                       wire::MirrorUse use, wire::MirrorTask task) {
@@ -79,10 +48,6 @@ MPI_Win open_mirrored(std::string_view name, std::int64_t size, int unit, const 
     return found != nullptr && found->mirror;
   };
   return window->handle = windows.insert(window);
-}
-
-bool drop_mirrored(std::string_view name) {
-  return ask_engine(wire::MirrorTask::kDrop, {}, name).outcome == MirrorOutcome::kDone;
 }
 
 }  // namespace tidelock::mpi::rma

@@ -3,10 +3,11 @@
 
 #include <mpi.h>
 
+#include <functional>
 #include <string_view>
 
 #include "mpi/core/info.hpp"
-#include "wire/mirror.hpp"
+#include "mpi/rma/mirror_call.hpp"
 
 namespace tidelock::mpi::rma {
 
@@ -16,9 +17,8 @@ MPI_Win open_mirrored(std::string_view name, std::int64_t size, int unit, const 
                       wire::MirrorUse use = wire::MirrorUse::kPlain,
                       wire::MirrorTask task = wire::MirrorTask::kOpen);
 
-// Returns whether the name was a mirrored window's.
-bool drop_mirrored(std::string_view name);
-
-void take_mirror_result(const wire::MirrorResult& result);
+// Whether a checkpoint has the name. It gives false as soon as the question is moot. The layer that
+// has checkpoints sets it.
+inline bool (*is_checkpoint)(std::string_view name, const std::function<bool()>& is_moot) = nullptr;
 
 }  // namespace tidelock::mpi::rma

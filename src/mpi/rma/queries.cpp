@@ -6,7 +6,7 @@
 #include <list>
 
 #include "mpi/port/news.hpp"
-#include "mpi/rma/mirrored.hpp"
+#include "mpi/rma/mirror_call.hpp"
 
 namespace tidelock::mpi::rma {
 namespace {
@@ -40,7 +40,7 @@ class Replies final : public port::WindowListener {
   void on_reply(const wire::Record& record) override {
     const wire::Kind kind = record.header.kind;
     if (kind == wire::Kind::kMirrorResult)
-      return take_mirror_result(record.as<wire::MirrorResult>().value());
+      return MirrorCall::hear(record.as<wire::MirrorResult>().value());
     if (kind != wire::Kind::kGeometry && kind != wire::Kind::kReport) return Access::route(record);
     const auto question = std::ranges::find(questions, record.as<std::uint64_t>(), &Question::id);
     if (question == questions.end()) return;

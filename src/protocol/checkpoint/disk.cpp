@@ -102,6 +102,15 @@ void Disk::run(Host& host, std::function<std::function<void()>()> task) {
   start([this, &host, task = std::move(task)] { hand_over(host, task()); }, 0s);
 }
 
+void Disk::run_apart(std::function<std::function<void()>()> task) {
+  const auto run = [this, task = std::move(task)] {
+    const std::function<void()> action = task();
+    const std::lock_guard lock(mutex_);
+    if (!stores_left_) action();
+  };
+  start(run, 0s);
+}
+
 void Disk::hand_over(Host& host, std::function<void()> action) {
   const std::lock_guard lock(mutex_);
   if (!stores_left_) host.run_in_store(std::move(action));

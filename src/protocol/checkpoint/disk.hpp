@@ -33,6 +33,8 @@ class Disk {
   void write(Write write);
   // `task` may block. What it returns is run in the store of `host`.
   void run(Host& host, std::function<std::function<void()>()> task);
+  // The same, but what it returns is run at once, unless the stores have been left.
+  void run_apart(std::function<std::function<void()>()> task);
   // Null if memory is short.
   virtual Block allocate(std::size_t bytes) = 0;
   // No store is called afterwards. Tasks may yet be stuck in a file system, and use this object.

@@ -1,5 +1,6 @@
 #include "protocol/data/mirrored_windows.hpp"
 
+#include "protocol/checkpoint/disk.hpp"
 #include "protocol/mirror/mirrors.hpp"
 
 namespace tidelock::protocol {
@@ -8,7 +9,8 @@ using mirror::Mirrors;
 using wire::Kind;
 
 struct MirroredWindows::Parts final : mirror::Host {
-  Parts(DataPath& its_data, Control& its_control) : data(its_data), control(its_control) {}
+  Parts(DataPath& its_data, Control& its_control, checkpoint::Disk* its_disk)
+      : data(its_data), control(its_control), disk(its_disk) {}
 
   // All notes to one machine take one link, which keeps their order.
   std::byte* send(MachineId other, const wire::Header& header) override {
@@ -29,6 +31,26 @@ struct MirroredWindows::Parts final : mirror::Host {
     return data.ends().is_rank(rank) && data.ends().is_fenced(rank);
   }
   bool is_dying(Rank rank) override { return context.host.outbox(rank).is_dying(); }
+  bool has_folder() override { return disk != nullptr; }
+  mirror::Urgency urgency() override {
+    using enum mirror::Urgency;
+    return disk->closing ? kLast : disk->hurried ? kSoon : kNone;
+  }
+  void on_disk(mirror::DiskTask task, mirror::DiskResult then) override {
+    const mirror::Folder folder{disk->files, disk->job, disk->owner_file};
+    disk->run_apart([this, folder, task = std::move(task), then = std::move(then)] {
+      std::optional<disk::FileError> error;
+      try {
+        task(folder);
+      } catch (const disk::FileError& thrown) {
+        error = thrown;
+      }
+      return [=, this] {
+        data.chores().add(
+            [=, this](Turn& later) { enter(later, [&] { then(error ? &*error : nullptr); }); });
+      };
+    });
+  }
   void lock_event(const LockEvent& event) override { context.control.lock_event(event); }
   void checkpoint_event(const CheckpointEvent& event) override { control.checkpoint_event(event); }
 
@@ -70,6 +92,8 @@ struct MirroredWindows::Parts final : mirror::Host {
   DataPath& data;
   const data::Context& context = data.context();
   Control& control;
+  checkpoint::Disk* const disk;
+  bool is_awaited = false;  // as that counts
 
   Mutex mutex;
   Turn* turn = nullptr;
@@ -82,8 +106,8 @@ struct MirroredWindows::Parts final : mirror::Host {
   std::atomic<bool> has_news = false;
 };
 
-MirroredWindows::MirroredWindows(DataPath& data, Control& control)
-    : parts_(std::make_unique<Parts>(data, control)) {
+MirroredWindows::MirroredWindows(DataPath& data, Control& control, checkpoint::Disk* disk)
+    : parts_(std::make_unique<Parts>(data, control, disk)) {
   data.handlers().for_engine.add(Kind::kMirrorNote, [this](Turn& turn, const data::SharedLink& from,
                                                            const wire::Record& note) {
     parts_->enter(turn, [&] { parts_->mirrors.receive(from.id.peer, note); });
@@ -106,7 +130,9 @@ bool MirroredWindows::from_rank(Turn& turn, const wire::Record& record) {
   turn.served_at = turn.now.real;
   parts_->enter(turn, [&] {
     is_sound =
-        record.header.kind == Kind::kMirrorCall ? mirrors.call(record) : mirrors.request(record);
+        record.header.kind == Kind::kMirrorCall && !wire::is_mirror(record.header.destination)
+            ? mirrors.call(record)
+            : mirrors.request(record);
   });
   return is_sound;
 }
@@ -136,7 +162,12 @@ void MirroredWindows::machine_joined(Turn& turn) {
 }
 
 void MirroredWindows::tick(Turn& turn) {
-  parts_->enter(turn, [&] { parts_->mirrors.tick(); });
+  parts_->enter(turn, [&] {
+    parts_->mirrors.tick();
+    if (parts_->disk == nullptr || parts_->is_awaited == parts_->mirrors.is_unwritten()) return;
+    parts_->is_awaited = !parts_->is_awaited;
+    parts_->disk->awaited += parts_->is_awaited ? 1 : -1;
+  });
 }
 
 bool MirroredWindows::is_drained(Turn& turn) {

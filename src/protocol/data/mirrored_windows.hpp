@@ -8,6 +8,10 @@
 
 namespace tidelock::protocol {
 
+namespace checkpoint {
+class Disk;
+}  // namespace checkpoint
+
 class MirroredWindows {
  public:
   // Any thread may call these.
@@ -20,7 +24,8 @@ class MirroredWindows {
     ~Control() = default;
   };
 
-  MirroredWindows(DataPath& data, Control& control);
+  // `disk` is null if the job has no checkpoint folder.
+  MirroredWindows(DataPath& data, Control& control, checkpoint::Disk* disk);
   ~MirroredWindows();
 
   // Any thread may call this, and it never waits. It counts before any later record is taken.

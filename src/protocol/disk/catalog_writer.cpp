@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/format.hpp"
+#include "protocol/disk/image_names.hpp"
 #include "protocol/disk/repack.hpp"
 
 namespace tidelock::protocol::disk {
@@ -25,6 +26,7 @@ std::uint32_t next_job_number(Files& files) {
   for (const std::string& name : files.list()) {
     if (const auto tenure = tenure_named(name)) last = std::max(last, tenure->job);
     if (const auto pack = pack_named(name)) last = std::max(last, pack->tenure.job);
+    if (const auto image = ImageId::of(name)) last = std::max(last, image->job);
   }
   // A pack that is missing keeps its name, so that no new one is taken for it.
   for (const PackId& pack : read_contents(files).packs) last = std::max(last, pack.tenure.job);

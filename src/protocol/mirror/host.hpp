@@ -1,11 +1,26 @@
 // What the mirrored windows of one machine need from its engine.
 #pragma once
 
+#include <functional>
+
+#include "protocol/mirror/image.hpp"
 #include "protocol/mirror/notes.hpp"
 #include "protocol/observation.hpp"
 #include "wire/rma.hpp"
 
 namespace tidelock::protocol::mirror {
+
+using DiskTask = std::function<void(const Folder&)>;
+using DiskResult = std::function<void(const disk::FileError* error)>;  // which may be null
+
+wire::MirrorOutcome outcome_of(const disk::FileError& error);
+
+// Of writes to the checkpoint folder.
+enum class Urgency : std::uint8_t {
+  kNone,
+  kSoon,  // the job has been warned of its end
+  kLast,  // every rank has finalized
+};
 
 class Host {
  public:
@@ -22,6 +37,11 @@ class Host {
   virtual bool has_failed(Rank rank) = 0;
   // Of a local rank that has not ended.
   virtual bool is_dying(Rank rank) = 0;
+
+  virtual bool has_folder() = 0;
+  virtual Urgency urgency() = 0;
+  // `task` runs on a thread that may block. `then` follows as one more call of the Mirrors.
+  virtual void on_disk(DiskTask task, DiskResult then) = 0;
 
   virtual void lock_event(const LockEvent& event) = 0;
   virtual void checkpoint_event(const CheckpointEvent& event) = 0;

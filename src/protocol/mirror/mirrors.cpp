@@ -1,17 +1,20 @@
-// The names, and the way of records. moves.cpp has what follows from a placement, and leads to one.
+// The way of records. calls.cpp has the names, and moves.cpp the placements.
 #include "protocol/mirror/mirrors.hpp"
 
 namespace tidelock::protocol::mirror {
-
-using wire::MirrorOutcome;
 
 Mirrors::Mirrors(const Directory& directory, MachineId self, Host& host, const Time& now)
     : directory_(directory),
       self_(self),
       host_(host),
-      around_{host, *this, machines_, now, [this](Rank rank) {
+      around_{host,
+              *this,
+              machines_,
+              now,
+              [this](Rank rank) {
                 return host_.has_failed(rank) || (is_user(rank) && host_.is_dying(rank));
-              }} {}
+              },
+              [this](Id id) { review(windows_[id]); }} {}
 
 Mirrors::Window* Mirrors::find(std::string_view name) {
   const auto found = by_name_.find(name);
@@ -30,53 +33,6 @@ void Mirrors::mark(Window& window) {
 std::byte* Mirrors::space_for(MachineId to, const wire::Header& header) {
   if (to != self_) return host_.send(to, header);
   return wire::start_record(own_notes_.extend(wire::record_bytes(header.body_bytes)), header);
-}
-
-bool Mirrors::call(const wire::Record& record) {
-  const auto asked = record.as<wire::MirrorCall>();
-  if (!asked || !asked->is_sound()) return false;
-  Call call{record.header.source, *asked};
-  used_by_.try_emplace(call.rank);
-  if (serve(call)) return true;
-  calls_.push_back(call);
-  have_wishes_changed_ = true;
-  return true;
-}
-
-// Returns false if the call must wait for a placement.
-bool Mirrors::serve(Call& call) {
-  Window* window = find(call.asked.name.text());
-  const bool exists = window != nullptr && window->placement.fate != Placement::Fate::kDropped;
-  if (call.asked.task == wire::MirrorTask::kDrop) {
-    if (exists && call.dropped.value_or(window->id) == window->id) {
-      call.dropped = window->id;
-      return false;
-    }
-    answer(call, call.dropped ? MirrorOutcome::kDone : MirrorOutcome::kMissing);
-    return true;
-  }
-  if (!exists && call.asked.task == wire::MirrorTask::kOpen) return false;
-  if (!exists || !window->is_held() || window->placement.use != number_of(call.asked.use)) {
-    answer(call, !exists             ? MirrorOutcome::kMissing
-                 : window->is_held() ? MirrorOutcome::kOtherUse
-                                     : MirrorOutcome::kLost);
-    return true;
-  }
-  if (!window->sender) {
-    window->sender = std::make_unique<Sender>(host_, static_cast<Post&>(*this), window->id);
-    window->sender->follow(window->placement.holders.front(), window->reign);
-    in_use_.insert(window->id);
-    review(*window);
-  }
-  window->sender->users.insert(call.rank);
-  used_by_[call.rank].insert(window->id);
-  answer(call, MirrorOutcome::kDone, window->sender->target());
-  return true;
-}
-
-void Mirrors::answer(const Call& call, MirrorOutcome outcome, Rank target) {
-  wire::put(host_.deliver(wire::header_for<wire::MirrorResult>(call.rank, call.rank)),
-            wire::MirrorResult{call.asked.call, outcome, target});
 }
 
 bool Mirrors::request(const wire::Record& record) {
@@ -156,6 +112,13 @@ void Mirrors::flush() {
       receive(self_, note);
   }
   if (std::exchange(have_wishes_changed_, false)) send_wishes();
+}
+
+bool Mirrors::is_unwritten() const {
+  return !is_out_ && std::ranges::any_of(in_use_, [this](Id id) {
+    const Copy* copy = windows_[id].copy.get();
+    return copy != nullptr && (copy->state.is_unwritten() || !copy->replica.is_settled());
+  });
 }
 
 void Mirrors::for_each_copy(wire::MirrorUse use,

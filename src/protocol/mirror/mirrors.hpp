@@ -38,11 +38,13 @@ class Mirrors final : Post {
   bool is_drained() const;
   // Some window has lost a holder, which has yet to be replaced.
   bool knows_of_repairs() const;
+  // A copy here may have something that the checkpoint folder lacks, so the job must not end.
+  bool is_unwritten() const;
 
  private:
   struct Copy {
-    Copy(Post& post, Id id, MachineId self, Time hold_limit)
-        : state(wire::kFirstMirror + id, hold_limit), replica(state, post, id, self) {}
+    Copy(Post& post, Id id, MachineId self, Time hold_limit, WindowState::Storage storage)
+        : state(wire::kFirstMirror + id, hold_limit, storage), replica(state, post, id, self) {}
 
     WindowState state;
     Replica replica;
@@ -50,7 +52,7 @@ class Mirrors final : Post {
   };
 
   struct Window {
-    bool is_held() const { return placement.fate == Placement::Fate::kHeld; }
+    bool is_held() const { return placement.fate <= Placement::Fate::kRead; }
     bool is_held_by(MachineId id) const { return std::ranges::count(placement.holders, id) > 0; }
 
     Id id = 0;
@@ -65,25 +67,38 @@ class Mirrors final : Post {
   struct Call {
     Rank rank = 0;
     wire::MirrorCall asked;
-    std::optional<Id> dropped;  // the window that it found
+    std::optional<Id> dropped;      // the window that it found
+    std::optional<Placement> wish;  // but for its holders
   };
+
+  using Stored = std::map<std::string, ImageId, std::less<>>;
 
   std::byte* space_for(MachineId to, const wire::Header& header) override;
 
   Window* find(std::string_view name);
   Window* find(Rank target);
   void mark(Window& window);
+
+  // moves.cpp
   void follow(Window& window, const Placement& next);
   void end(Window& window);
   void make_copy(Window& window);
   void drop_copy(Window& window);
   // Tells of its placement, or else as CheckpointEvent does of copies.
   void announce(const Window& window, std::optional<int> copies = {});
-
-  bool serve(Call& call);
-  void answer(const Call& call, wire::MirrorOutcome outcome, Rank target = 0);
   void review(Window& window);
   std::optional<Choice::Machines> review_as_host(Window& window);
+
+  // calls.cpp
+  void serve_calls();
+  bool serve(Call& call);
+  bool serve_unplaced(Call& call, Version next);
+  void open(const Call& call, Window& window);
+  void answer(const Call& call, wire::MirrorOutcome outcome, Rank target = 0);
+  wire::MirrorOutcome report(const disk::FileError& error);
+  void list_folder();
+  void look_on_disk(const Call& call);
+  void finish_drop(const Call& call, const Window& dropped);
   void send_wishes();
 
   const Directory& directory_;
@@ -98,6 +113,8 @@ class Mirrors final : Post {
   std::set<Id> in_use_;                             // with a sender or a copy
   std::map<Rank, std::set<Id>> used_by_;
   std::vector<Call> calls_;
+  std::optional<Stored> stored_;  // by earlier jobs
+  bool is_listing_ = false;
 
   std::vector<Id> due_;
   Buffer own_notes_;

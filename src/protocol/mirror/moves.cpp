@@ -28,8 +28,7 @@ void Mirrors::placed(const Placement& placement) {
   }
   follow(*window, placement);
   review(*window);
-  std::erase_if(calls_, [this](Call& call) { return serve(call); });
-  have_wishes_changed_ = true;
+  serve_calls();
 }
 
 void Mirrors::follow(Window& window, const Placement& next) {
@@ -61,7 +60,7 @@ void Mirrors::follow(Window& window, const Placement& next) {
   if (is_new_reign) copy.sequencer.reset();
   copy.replica.follow(next, window.reign);
   if (is_new_reign && copy.replica.is_host()) {
-    copy.sequencer.emplace(around_, copy.replica, copy.state, window.id, window.reign, next.name);
+    copy.sequencer.emplace(around_, copy.replica, copy.state, window.id, window.reign, next);
   }
 }
 
@@ -76,9 +75,11 @@ void Mirrors::end(Window& window) {
   if (window.placement.fate == Fate::kLost && machines_.is_lowest_live(self_)) announce(window, 0);
 }
 
+// Either as every first holder does, or for a snapshot to replace.
 void Mirrors::make_copy(Window& window) {
+  const WindowState::Storage storage{host_.has_folder(), window.placement.fate == Fate::kRead};
   window.copy = std::make_unique<Copy>(static_cast<Post&>(*this), window.id, self_,
-                                       directory_.start().hold_limit);
+                                       directory_.start().hold_limit, storage);
   window.copy->replica.follow(window.placement, window.reign);
   in_use_.insert(window.id);
 }
@@ -121,6 +122,7 @@ void Mirrors::review(Window& window) {
 std::optional<Choice::Machines> Mirrors::review_as_host(Window& window) {
   const Placement& now = window.placement;
   Replica& replica = window.copy->replica;
+  if (window.copy->sequencer->is_unreadable()) return Choice::Machines();
   window.copy->sequencer->follow_machines();
   replica.allow_commits(machines_.are_enough(now.holders));
   mark(window);
@@ -145,26 +147,6 @@ std::optional<Choice::Machines> Mirrors::review_as_host(Window& window) {
     announce(window, 2);
   }
   return std::nullopt;
-}
-
-void Mirrors::send_wishes() {
-  std::map<std::string, Placement> by_name;
-  for (const auto& [id, wish] : wishes_) by_name[wish.name] = wish;
-  for (const Call& call : calls_) {
-    const std::string name(call.asked.name.text());
-    const Window* window = find(name);
-    const Version next = (window != nullptr ? window->placement.version : 0) + 1;
-    if (call.dropped) {
-      by_name[name] = {name, next, Fate::kDropped};
-    } else if (!by_name.contains(name)) {
-      const Choice::Machines holders = machines_.best(name, {});
-      const auto use = static_cast<std::uint8_t>(call.asked.use);
-      if (!holders.empty()) by_name[name] = {name, next, Fate::kHeld, use, holders};
-    }
-  }
-  std::vector<Placement> all;
-  for (auto& [name, wish] : by_name) all.push_back(std::move(wish));
-  if (all != wished_) host_.wish(wished_ = std::move(all));
 }
 
 bool Mirrors::knows_of_repairs() const {

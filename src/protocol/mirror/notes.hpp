@@ -18,7 +18,15 @@ using Position = std::uint64_t;  // in a Stream
 using Reign = Version;
 
 // A record's source is the Id, and its destination one of these.
-enum class Note : std::uint32_t { kAppend, kPiece, kHeld, kDismissal, kRequests, kAnswers };
+enum class Note : std::uint32_t {
+  kAppend,
+  kCommit,
+  kPiece,
+  kHeld,
+  kDismissal,
+  kRequests,
+  kAnswers
+};
 
 // No record of a rank's is longer, so that a batch can hold any.
 inline constexpr std::size_t kLongestBody = wire::kMaxBodyBytes - 256;
@@ -35,6 +43,13 @@ struct Append {
   Index committed = 0;
 };
 
+// From the host, when no Append has followed a commit.
+struct Commit {
+  static constexpr Note kNote = Note::kCommit;
+  Reign reign = 0;
+  Index through = 0;
+};
+
 // From the host, followed by part of a snapshot.
 struct Piece {
   static constexpr Note kNote = Note::kPiece;
@@ -45,7 +60,7 @@ struct Piece {
   std::uint64_t total = 0;
 };
 
-// The answer to those two.
+// The answer to an Append or a Piece.
 struct Held {
   static constexpr Note kNote = Note::kHeld;
   Reign reign = 0;

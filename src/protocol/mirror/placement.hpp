@@ -12,7 +12,12 @@ namespace tidelock::protocol::mirror {
 using Version = std::uint64_t;  // counts up from 1 for each name
 
 struct Placement {
-  enum class Fate : std::uint8_t { kHeld, kLost, kDropped };
+  enum class Fate : std::uint8_t {
+    kHeld,
+    kRead,  // is held, and begins as an earlier job left it
+    kLost,
+    kDropped,
+  };
 
   bool operator==(const Placement&) const = default;
 

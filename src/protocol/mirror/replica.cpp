@@ -71,6 +71,9 @@ void Replica::receive(MachineId from, Note note, Bytes body) {
     return;
   } else if (note == Note::kAppend) {
     if (const auto append = wire::take<Append>(body)) take(*append, body);
+  } else if (note == Note::kCommit) {
+    const auto commit = wire::take<Commit>(body);
+    if (commit && reign_of(last()) == reign_) learn_of_commit(std::min(commit->through, last()));
   } else if (const auto piece = wire::take<Piece>(body)) {
     take(*piece, body);
   }
@@ -99,8 +102,12 @@ void Replica::take(const Append& append, Bytes entries) {
                       log_.emplace_back(Batch{append.made_in}).entries.extend(entries.size()));
   }
   answer_->through = index;
-  if (append.made_in != reign_) return;  // only such a batch shows that the two logs agree
-  committed_ = std::max(committed_, std::min(append.committed, index));
+  if (append.made_in == reign_) learn_of_commit(std::min(append.committed, index));
+}
+
+// Only once a batch of this reign has shown that the two logs agree.
+void Replica::learn_of_commit(Index through) {
+  committed_ = std::max(committed_, through);
   apply_through(committed_);
   forget_through(committed_);
 }
@@ -176,6 +183,13 @@ void Replica::flush(bool is_awaited) {
   for (auto& [machine, follower] : followers_) send(machine, follower);
 }
 
+void Replica::tell_commits() {
+  for (auto& [machine, follower] : followers_) {
+    if (follower.told >= committed_ || follower.held < committed_) continue;
+    post_.send(machine, id_, Commit{reign_, follower.told = committed_});
+  }
+}
+
 void Replica::commit() {
   Index held = last();
   Index sent = last();
@@ -201,6 +215,7 @@ void Replica::send(MachineId to, Follower& follower) {
   }
   while (follower.sent < std::min(last(), std::max(follower.held, base_) + kNotesUnderWay)) {
     const Index index = ++follower.sent;
+    follower.told = std::min(committed_, index);
     const Append append{reign_,          follower.stint,      index,
                         reign_of(index), reign_of(index - 1), committed_};
     post_.send(to, id_, append, batch(index).entries.view());

@@ -44,10 +44,14 @@ class Replica {
   // Sends what is due. Unless `is_awaited`, a batch that is not full stays open.
   void flush(bool is_awaited);
 
+  // Its state has all of its log, and that is known to be committed.
+  bool is_settled() const { return committed_ >= last() && open_.empty(); }
+
   // The rest is for the host.
   // Returns the entry's batch.
   Index append(Bytes head, Bytes tail = {});
   Index committed() const { return committed_; }
+  void tell_commits();  // to the followers that no batch has told
   // Nothing is committed while the holders are too few.
   void allow_commits(bool are_allowed) { may_commit_ = are_allowed; }
 
@@ -72,6 +76,7 @@ class Replica {
     std::uint64_t stint = 0;
     Index sent = 0;
     Index held = 0;
+    Index told = 0;                          // as committed
     std::shared_ptr<const Buffer> snapshot;  // through `sent`, until it has arrived
     std::uint64_t snapshot_sent = 0;
     std::uint64_t snapshot_held = 0;
@@ -85,6 +90,7 @@ class Replica {
   void close_batch();
 
   void take(const Append& append, Bytes entries);
+  void learn_of_commit(Index through);
   bool fits(const Append& append);
   void take(const Piece& piece, Bytes bytes);
   void take(Follower& follower, const Held& held);

@@ -46,6 +46,17 @@ bool Sender::take(const wire::Record& from_rank) {
       say_of(origin, *query);
       return true;
     }
+    case Kind::kMirrorCall: {
+      const auto call = from_rank.as<wire::MirrorCall>();
+      if (!call || call->task != wire::MirrorTask::kSync) return false;
+      if (host_.has_folder()) {
+        say_of(origin, *call);
+      } else {
+        wire::put(host_.deliver(wire::header_for<wire::MirrorResult>(origin, origin)),
+                  wire::MirrorResult{call->call, wire::MirrorOutcome::kNoFolder});
+      }
+      return true;
+    }
     case Kind::kOperation:
     case Kind::kSync:
     case Kind::kConfirm:

@@ -6,14 +6,16 @@ using What = Entry::What;
 
 // Any answer that is still kept may have been lost with the last host.
 Sequencer::Sequencer(const Surroundings& around, Replica& replica, WindowState& state, Id id,
-                     Reign reign, std::string name)
+                     Reign reign, const Placement& placement)
     : around_(around),
       replica_(replica),
       state_(state),
       id_(id),
       reign_(reign),
-      name_(std::move(name)),
-      appended_at_(around.now) {
+      name_(placement.name),
+      use_{placement.use},
+      appended_at_(around.now),
+      write_at_(around.now + timing::kWriteWindowEvery) {
   state_.listener = this;
   for (const auto& [machine, session] : state_.sessions()) session_changed(machine, true);
   for (const auto& [rank, user] : state_.users()) {
@@ -22,6 +24,7 @@ Sequencer::Sequencer(const Surroundings& around, Replica& replica, WindowState& 
   follow_failures();
   append({What::kTick});
   awaited_batch_ = last_;
+  if (state_.awaits_image()) read_image();
 }
 
 void Sequencer::append(Entry entry, Bytes records) {
@@ -59,6 +62,7 @@ void Sequencer::lock_event(const LockEvent& event) {
 
 // Whatever follows from the news of a failure finds the fence in the log.
 void Sequencer::receive(MachineId from, Bytes body) {
+  if (state_.awaits_image()) return early_.push_back({from, {body.begin(), body.end()}});
   const auto requests = wire::take<Requests>(body);
   if (!requests || body.size() > kLongestTail || is_final(around_.machines.state(from))) return;
   follow_failures();
@@ -112,13 +116,19 @@ void Sequencer::tick() {
     append({What::kRankLost, found->second.machine, rank});
     return true;
   });
+  replica_.tell_commits();
   awaited_batch_ = last_;
   due_.merge(owed_);
   owed_.clear();
 }
 
 void Sequencer::flush() {
-  replica_.flush(awaited_batch_ > replica_.committed());
+  Index awaited = 0;
+  do {
+    replica_.flush(awaited_batch_ > replica_.committed());
+    awaited = awaited_batch_;
+    follow_writes();
+  } while (awaited != awaited_batch_);
   for (; !marks_.empty() && marks_.front().batch <= replica_.committed(); marks_.pop_front()) {
     const Mark& mark = marks_.front();
     Outlet& outlet = outlets_[mark.machine];

@@ -17,10 +17,11 @@ class Sequencer final : WindowState::Listener {
     const Time& now;  // the running time
     // Also true of a local rank that is dying.
     std::function<bool(Rank)> has_failed;
+    std::function<void(Id)> wake;  // after the disk has answered
   };
 
   Sequencer(const Surroundings& around, Replica& replica, WindowState& state, Id id, Reign reign,
-            std::string name);
+            const Placement& placement);
   ~Sequencer() { state_.listener = nullptr; }
   Sequencer(const Sequencer&) = delete;
   Sequencer& operator=(const Sequencer&) = delete;
@@ -29,6 +30,8 @@ class Sequencer final : WindowState::Listener {
   void follow_machines();
   void tick();
   void flush();
+  // An earlier job has left an image that cannot be read, so the window is lost.
+  bool is_unreadable() const { return is_unreadable_; }
 
  private:
   // What one machine may be told, and has been.
@@ -50,6 +53,14 @@ class Sequencer final : WindowState::Listener {
     Position taken;
   };
 
+  struct Write {
+    Written covers;
+    Index batch = 0;
+    bool is_last = false;  // of the job
+    bool has_begun = false;
+    std::shared_ptr<Buffer> image;  // null if the last one will do
+  };
+
   void session_changed(MachineId machine, bool has_answers) override;
   void ask_for_echo(MachineId machine, Time needed) override;
   void lock_event(const LockEvent& event) override;
@@ -59,12 +70,19 @@ class Sequencer final : WindowState::Listener {
   void follow_failures();
   void send(MachineId to);
 
+  // writing.cpp
+  void read_image();
+  void follow_writes();
+  void end_write(const disk::FileError* error);
+  void on_disk(DiskTask task, DiskResult then);
+
   const Surroundings& around_;
   Replica& replica_;
   WindowState& state_;
   const Id id_;
   const Reign reign_;
   const std::string name_;
+  const wire::MirrorUse use_;
 
   Time appended_at_;  // the running time
   std::optional<std::uint64_t> failures_;
@@ -77,6 +95,13 @@ class Sequencer final : WindowState::Listener {
   bool has_answers_ = false;
   std::set<MachineId> due_;
   std::set<MachineId> owed_;  // only word of what was taken, which can wait for a tick
+
+  std::vector<std::pair<MachineId, std::vector<std::byte>>> early_;  // requests, before the image
+  bool is_unreadable_ = false;
+  Time write_at_;
+  std::optional<Write> write_;
+  bool has_failed_to_write_ = false;
+  const std::shared_ptr<bool> life_ = std::make_shared<bool>();
 };
 
 }  // namespace tidelock::protocol::mirror

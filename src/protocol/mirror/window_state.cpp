@@ -1,29 +1,11 @@
 #include "protocol/mirror/window_state.hpp"
 
-#include <bit>
-
-#include "wire/mirror.hpp"
-
 namespace tidelock::protocol::mirror {
-namespace {
 
 using wire::Kind;
 
-constexpr std::int64_t kPage = 4096;
-
-struct PlainMemory final : Memory {
-  explicit PlainMemory(std::byte* bytes) : Memory(bytes) {}
-};
-
-bool is_zero_page(const std::byte* page) {
-  static constexpr std::array<std::byte, kPage> kZeros{};
-  return std::memcmp(page, kZeros.data(), kPage) == 0;
-}
-
-}  // namespace
-
-WindowState::WindowState(Rank target, Time hold_limit) : target_(target), hold_limit_(hold_limit) {
-  resize(0);
+WindowState::WindowState(Rank target, Time hold_limit, Storage storage)
+    : target_(target), hold_limit_(hold_limit), storage_(storage) {
   start_server();
 }
 
@@ -52,6 +34,18 @@ void WindowState::apply(Bytes bytes) {
       break;
     case Entry::What::kMachineFailed:
       lose_machine(entry.machine, Cause::kFailed);
+      break;
+    case Entry::What::kImageBegins:
+      incoming_.clear();
+      break;
+    case Entry::What::kImagePart:
+      std::ranges::copy(bytes, incoming_.extend(bytes.size()));
+      break;
+    case Entry::What::kImageEnds:
+      load_image();
+      break;
+    case Entry::What::kWritten:
+      note_written(wire::take<Written>(bytes).value());
       break;
   }
   finish_work();
@@ -84,7 +78,7 @@ void WindowState::take_requests(MachineId machine, const Requests& requests, Byt
 void WindowState::take_request(MachineId machine, const wire::Record& record) {
   const Rank origin = record.header.source;
   const Kind kind = record.header.kind;
-  if (kind == Kind::kLock || kind == Kind::kQuery) {
+  if (kind == Kind::kLock || kind == Kind::kQuery || kind == Kind::kMirrorCall) {
     const User& user = users_.try_emplace(origin, User{machine}).first->second;
     if (kind == Kind::kLock && user.fenced_at) return;
   }
@@ -94,13 +88,17 @@ void WindowState::take_request(MachineId machine, const wire::Record& record) {
     if (condition == wire::Condition::kFailed) users_.erase(origin);
     return finish_work();
   }
+  if (kind == Kind::kMirrorCall) {
+    syncs_.push_back({origin, record.as<wire::MirrorCall>().value().call});
+    return;
+  }
   if (kind == Kind::kRevokeDone) {
     return server_->revoke_done(origin, record.as<wire::EpochId>().value_or(0));
   }
   if (const auto query = kind == Kind::kQuery ? record.as<wire::Query>() : std::nullopt;
-      query && query->topic == wire::Topic::kGeometry && query->address > size_) {
+      query && query->topic == wire::Topic::kGeometry && query->address > bytes_.size()) {
     finish_work();
-    resize(query->address);
+    bytes_.grow(query->address);
     renew();
   }
   server_->handle(record, {.delivery = deliveries_, .source = Source{machine} + 1});
@@ -119,6 +117,11 @@ void WindowState::lose_machine(MachineId machine, Cause cause) {
 }
 
 std::byte* WindowState::send(const wire::Header& header) {
+  ++changes_;
+  return answer(header);
+}
+
+std::byte* WindowState::answer(const wire::Header& header) {
   const std::size_t bytes = wire::record_bytes(header.body_bytes);
   answered_ += bytes;
   const auto user = users_.find(header.destination);
@@ -141,27 +144,16 @@ Time WindowState::wanted_at(Rank origin, Time needed) {
 void WindowState::depend_on(Rank origin) { wanted_at(origin, time_ - timing::kProbeEvery); }
 
 void WindowState::lock_event(const LockEvent& event) {
+  ++changes_;
   if (listener != nullptr) listener->lock_event(event);
 }
 
-// The server must be renewed or started before it next acts.
-void WindowState::resize(std::int64_t size) {
-  size_ = size;
-  if (bytes_ && size <= capacity_) return;
-  const auto capacity = std::bit_ceil<std::uint64_t>(std::max(size, kPage));
-  decltype(bytes_) larger(static_cast<std::byte*>(std::calloc(capacity, 1)));
-  if (!larger) throw std::bad_alloc();
-  for (std::int64_t at = 0; at < capacity_; at += kPage) {
-    if (!is_zero_page(bytes_.get() + at)) std::memcpy(larger.get() + at, bytes_.get() + at, kPage);
-  }
-  bytes_ = std::move(larger);
-  capacity_ = static_cast<std::int64_t>(capacity);
-}
-
 void WindowState::start_server() {
+  std::function<void(std::span<const Run>)> before_write;
+  if (storage_.has_folder) before_write = std::bind_front(&WindowState::keep_old_bytes, this);
   server_ = std::make_unique<Server>(static_cast<Server::Host&>(*this), time_, hold_limit_);
-  server_->expose(target_, {.window = kContext, .size = size_},
-                  std::make_unique<PlainMemory>(bytes_.get()));
+  server_->expose(target_, {.window = kContext, .size = bytes_.size()},
+                  bytes_.memory(before_write));
 }
 
 // The new server is as one that has read a snapshot. Its work waits for the next entry.
@@ -174,38 +166,32 @@ void WindowState::renew() {
   server_->archive(in, target_, kContext);
 }
 
-void WindowState::archive_all_but_bytes(Archive& io) {
-  io(time_, answered_, deliveries_);
+void WindowState::archive(Archive& io) {
+  io(time_, answered_, deliveries_, storage_, changes_, changes_written_);
+  io.array(incoming_);
+  io.array(syncs_);
   io.map(users_, [&](User& user) { io(user); });
   io.map(sessions_, [&](Session& session) {
     io(session.taken, session.echo, session.has_spoken);
     session.answers.archive(io);
   });
+  bytes_.archive(io);
+  if (io.is_reading()) start_server();
   server_->archive(io, target_, kContext);
 }
 
 void WindowState::write_snapshot(Buffer& snapshot) {
+  snapshot.reserve(bytes_.size() + wire::kFragmentBytes);
   Archive io(snapshot);
-  io(size_);
-  archive_all_but_bytes(io);
-  snapshot.reserve(snapshot.size() + capacity_ + capacity_ / kPage);
-  for (std::int64_t at = 0; at < size_; at += kPage) {
-    if (!io.pass(is_zero_page(bytes_.get() + at))) io.bytes(bytes_.get() + at, kPage);
-  }
+  archive(io);
 }
 
 void WindowState::read_snapshot(Bytes snapshot) {
-  Archive io(snapshot);
   users_.clear();
   sessions_.clear();
-  bytes_.reset();
-  capacity_ = 0;
-  resize(io.pass(size_));
-  start_server();
-  archive_all_but_bytes(io);
-  for (std::int64_t at = 0; at < size_; at += kPage) {
-    if (!io.pass(false)) io.bytes(bytes_.get() + at, kPage);
-  }
+  undo_ = {};
+  Archive io(snapshot);
+  archive(io);
 }
 
 }  // namespace tidelock::protocol::mirror

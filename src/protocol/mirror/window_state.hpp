@@ -3,10 +3,9 @@
 // epoch. Whatever the server learns, even the time, comes in an entry.
 #pragma once
 
-#include <cstdlib>
-
 #include "protocol/mirror/replica.hpp"
 #include "protocol/mirror/stream.hpp"
+#include "protocol/mirror/window_bytes.hpp"
 #include "protocol/rma/server.hpp"
 
 namespace tidelock::protocol::mirror {
@@ -22,6 +21,10 @@ struct Entry {
     kRankLost,       // they have not come
     kSilence,        // of the machine
     kMachineFailed,  // with all its ranks
+    kImageBegins,    // of an earlier job's
+    kImagePart,      // followed by bytes of its file
+    kImageEnds,
+    kWritten,  // followed by a Written
   };
 
   What what{};
@@ -30,6 +33,14 @@ struct Entry {
   Requests requests;
   Time time{};                 // rises with each entry, and stands still during a takeover
   std::uint64_t answered = 0;  // as in WindowState, to show a copy that has gone astray
+};
+
+// The end of an attempt to write an image.
+struct Written {
+  std::uint64_t changes = 0;  // these two as they were when it was taken
+  std::uint32_t syncs = 0;
+  wire::MirrorOutcome outcome{};
+  std::uint64_t settles = 0;  // those changes need no other attempt
 };
 
 class WindowState final : public Replica::State, Server::Host {
@@ -59,7 +70,12 @@ class WindowState final : public Replica::State, Server::Host {
     bool is_lost = false;
   };
 
-  WindowState(Rank target, Time hold_limit);
+  struct Storage {
+    bool has_folder = false;
+    bool awaits_image = false;
+  };
+
+  WindowState(Rank target, Time hold_limit, Storage storage);
 
   void apply(Bytes bytes) override;
   void renew() override;
@@ -68,16 +84,30 @@ class WindowState final : public Replica::State, Server::Host {
 
   Time time() const { return time_; }
   std::uint64_t answered() const { return answered_; }  // bytes, to all machines
-  Bytes bytes() const { return {bytes_.get(), static_cast<std::size_t>(size_)}; }
+  Bytes bytes() const { return bytes_.all(); }
   bool wants_tick() const { return server_->wants_tick(); }
   const std::map<MachineId, Session>& sessions() const { return sessions_; }
   const std::map<Rank, User>& users() const { return users_; }
 
+  bool awaits_image() const { return storage_.awaits_image; }
+  std::uint64_t changes() const { return changes_; }
+  bool is_unwritten() const { return storage_.has_folder && changes_ != changes_written_; }
+  std::uint32_t syncs() const { return static_cast<std::uint32_t>(syncs_.size()); }  // that wait
+  Buffer make_image(std::string_view name);
+
   Listener* listener = nullptr;
 
  private:
-  struct Free {
-    void operator()(std::byte* bytes) const { std::free(bytes); }
+  struct Sync {
+    Rank rank = 0;
+    std::uint64_t call = 0;
+  };
+
+  // What one holder has replaced since its last flush, if it was the only one all along.
+  struct Undo {
+    std::optional<std::pair<Rank, wire::EpochId>> owner;
+    std::vector<Run> runs;
+    Buffer bytes;
   };
 
   std::byte* send(const wire::Header& header) override;
@@ -93,9 +123,14 @@ class WindowState final : public Replica::State, Server::Host {
   void take_request(MachineId machine, const wire::Record& record);
   void lose_machine(MachineId machine, Cause cause);
   void finish_work();
-  void resize(std::int64_t size);
+  std::byte* answer(const wire::Header& header);
   void start_server();
-  void archive_all_but_bytes(Archive& io);
+  void archive(Archive& io);
+
+  // window_image.cpp
+  void keep_old_bytes(std::span<const Run> runs);
+  void load_image();
+  void note_written(const Written& written);
 
   const Rank target_;
   const Time hold_limit_;
@@ -105,9 +140,14 @@ class WindowState final : public Replica::State, Server::Host {
   std::map<MachineId, Session> sessions_;
   std::map<Rank, User> users_;
 
-  std::unique_ptr<std::byte, Free> bytes_;  // pages of zeros take no memory
-  std::int64_t size_ = 0;
-  std::int64_t capacity_ = 0;
+  Storage storage_;
+  Buffer incoming_;            // an image
+  std::uint64_t changes_ = 0;  // answers and reclaims, without which no write is saved or reported
+  std::uint64_t changes_written_ = 0;
+  std::vector<Sync> syncs_;
+  Undo undo_;  // no answer depends on it, so a snapshot leaves it out
+
+  WindowBytes bytes_;
   Aliases no_aliases_{[] {}};
   std::unique_ptr<Server> server_;
   Buffer nowhere_;  // takes the answers to ranks that have ended

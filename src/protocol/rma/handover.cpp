@@ -93,4 +93,51 @@ void Server::archive_epoch(Archive& io, Target& target, Epoch* epoch) {
   if (io.is_reading() && its.dying) ++target.dying;
 }
 
+const Epoch* Server::sole_holder(Rank rank, ContextId window) {
+  LockQueue& lock = find_target(rank, window)->lock;
+  return lock.holding() == 1 ? &lock.holders().front() : nullptr;
+}
+
+// A flush that has been answered counts as saved. An exclusive holder that has saved something may
+// be in the middle of an update, so it leaves a report even without ranges.
+std::vector<KeptReport> Server::last_reports(Rank rank, ContextId window, bool is_undone) {
+  Target& target = *find_target(rank, window);
+  Ledger& ledger = target.ledger;
+  for (Epoch& holder : target.lock.holders()) {
+    is_undone ? ledger.save(holder.writer)
+              : ledger.confirm(holder.writer, holder.writer.acknowledged);
+    if (holder.writer.first != 0 ||
+        (holder.exclusive() && holder.applied && holder.writer.acknowledged != 0))
+      ledger.file(holder.writer, holder.origin, Cause::kFailed, false, allowance_);
+  }
+  std::vector<KeptReport> kept;
+  for (const auto& report : ledger.reports()) {
+    kept.push_back({report->summary.origin, report->summary.cause});
+    Ledger::Reader reader(ledger, report);
+    for (bool is_done = false; !is_done;) {
+      std::vector<wire::Ranges> ranges;
+      is_done = reader.read(ranges, allowance_ = kSlice);
+      std::ranges::copy(ranges, std::back_inserter(kept.back().ranges));
+    }
+  }
+  return kept;
+}
+
+// The ledger is told of writes that give the same flags.
+void Server::take_report(Rank rank, ContextId window, const KeptReport& report) {
+  Ledger& ledger = find_target(rank, window)->ledger;
+  Writer writer;
+  for (const auto& [run, flags] : report.ranges) {
+    if ((flags & wire::kInDoubt) != 0) ledger.record(writer, run);
+  }
+  writer.acknowledge(1);
+  for (const auto& [run, flags] : report.ranges) {
+    if ((flags & wire::kInDoubt) == 0) ledger.record(writer, run);
+  }
+  ledger.file(writer, report.origin, report.cause, true, allowance_);
+  for (const auto& [run, flags] : report.ranges) {
+    if ((flags & wire::kRewritten) != 0) ledger.record_saved(run);
+  }
+}
+
 }  // namespace tidelock::protocol

@@ -13,6 +13,7 @@
 
 #include "protocol/intent/keepers.hpp"
 #include "protocol/rma/aliases.hpp"
+#include "protocol/rma/kept_report.hpp"
 #include "protocol/rma/operation.hpp"
 #include "protocol/rma/target.hpp"
 #include "wire/control.hpp"
@@ -105,6 +106,11 @@ class Server {
   // Writes a target's epochs and reports, or reads them into one that has just been exposed.
   // Three machines run a mirrored window's server, so equal calls must have equal effects.
   void archive(Archive& io, Rank rank, ContextId window);
+  const Epoch* sole_holder(Rank rank, ContextId window);  // or null
+  // The target's reports, and those that its holders' deaths would leave. `is_undone` says that
+  // its sole holder's unsaved writes have been rolled back. The server is of no use afterwards.
+  std::vector<KeptReport> last_reports(Rank rank, ContextId window, bool is_undone);
+  void take_report(Rank rank, ContextId window, const KeptReport& report);
 
  private:
   using Key = std::pair<Rank, std::uint64_t>;  // of a target by window, and of an epoch by id

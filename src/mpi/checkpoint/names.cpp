@@ -1,0 +1,57 @@
+#include "mpi/checkpoint/names.hpp"
+
+#include "mpi/memory/heap.hpp"
+#include "mpi/port/waiting.hpp"
+#include "mpi/port/worlds.hpp"
+#include "mpi/rma/mirrored.hpp"
+
+namespace tidelock::mpi::checkpoint {
+namespace {
+
+using rma::MirrorCall;
+
+// Each member of an ensemble has names of its own for checkpoints, and the job has the windows'.
+bool is_window(const Name& name) {
+  return !port::is_in_ensemble() &&
+         MirrorCall(MirrorCall::Task::kPeek, name.text()).await() == MirrorCall::Outcome::kDone;
+}
+
+bool is_checkpoint(std::string_view name, const std::function<bool()>& is_moot) {
+  if (port::is_in_ensemble()) return false;
+  await_results_of_saves(Name::of(name));
+  CheckpointCall read({.call = fresh_contexts(1),
+                       .task = Task::kRead,
+                       .name = Name::of(name),
+                       .arrays = {.mark = memory::program_mark()}});
+  std::optional<Outcome> outcome;
+  const auto is_over = [&] {
+    outcome = read.test(comm_of(MPI_COMM_SELF));
+    return outcome != Outcome::kNone || is_moot();
+  };
+  port::wait_until(is_over, port::undescribed);
+  return outcome == Outcome::kDone;
+}
+
+[[maybe_unused]] const bool kIsSet = (rma::is_checkpoint = is_checkpoint) != nullptr;
+
+}  // namespace
+
+void refuse_name_of_window(const Name& name) {
+  if (!is_window(name)) return;
+  throw Error(MPI_ERR_ARG, "'{}' is the name of a mirrored window or a queue", name.text());
+}
+
+void drop(const Name& name) {
+  check(run_alone({.task = Task::kDrop, .name = name}).outcome, name);
+  const MirrorCall of_window(MirrorCall::Task::kDrop, name.text());
+  if (of_window.await() != MirrorCall::Outcome::kMissing) of_window.check();
+}
+
+// A window that this job has not opened is as an earlier one wrote it.
+void sync(const Name& name) {
+  if (!is_window(name)) return check(run_alone({.task = Task::kSync, .name = name}).outcome, name);
+  const MirrorCall of_window(MirrorCall::Task::kSync, name.text());
+  if (of_window.await() != MirrorCall::Outcome::kMissing) of_window.check();
+}
+
+}  // namespace tidelock::mpi::checkpoint

@@ -1,0 +1,40 @@
+// One of this rank's calls about the name of a mirrored window.
+#pragma once
+
+#include <optional>
+
+#include "wire/mirror.hpp"
+
+namespace tidelock::mpi::rma {
+
+class MirrorCall {
+ public:
+  using Outcome = wire::MirrorOutcome;
+  using Task = wire::MirrorTask;
+
+  // Throws MPI_ERR_ARG for a bad name.
+  MirrorCall(Task task, std::string_view name, wire::MirrorUse use = wire::MirrorUse::kAny);
+  ~MirrorCall();
+  MirrorCall(const MirrorCall&) = delete;
+  MirrorCall& operator=(const MirrorCall&) = delete;
+
+  static void hear(const wire::MirrorResult& result);
+
+  // In place of the present task. Its result may still come.
+  void ask(Task task);
+  // None until the call is over. It does not poll.
+  std::optional<Outcome> test() const;
+  Outcome await() const;
+  // Waits, and throws the error for any outcome but kDone.
+  void check() const;
+  // That was opened.
+  Rank target() const { return *target_; }
+
+ private:
+  wire::MirrorCall asked_;
+  Task task_{};
+  std::optional<Rank> target_;
+  std::optional<Outcome> outcome_;
+};
+
+}  // namespace tidelock::mpi::rma

@@ -1,0 +1,163 @@
+// What ranks ask about names. A call waits for the placement or the file that it needs.
+#include "protocol/mirror/mirrors.hpp"
+
+namespace tidelock::protocol::mirror {
+
+using Fate = Placement::Fate;
+using wire::MirrorOutcome;
+using wire::MirrorTask;
+using wire::MirrorUse;
+
+bool Mirrors::call(const wire::Record& record) {
+  const auto asked = record.as<wire::MirrorCall>();
+  if (!asked || !asked->is_sound()) return false;
+  const Rank rank = record.header.source;
+  used_by_.try_emplace(rank);
+  std::erase_if(calls_,
+                [&](const Call& old) { return old.rank == rank && old.asked.call == asked->call; });
+  Call call{rank, *asked};
+  if (!serve(call)) calls_.push_back(call);
+  have_wishes_changed_ |= call.wish.has_value();
+  return true;
+}
+
+void Mirrors::serve_calls() {
+  std::erase_if(calls_, [this](Call& call) { return serve(call); });
+  have_wishes_changed_ = true;
+}
+
+// Returns whether the call is over.
+bool Mirrors::serve(Call& call) {
+  const std::string name(call.asked.name.text());
+  const MirrorTask task = call.asked.task;
+  Window* window = find(name);
+  const bool exists = window != nullptr && window->placement.fate != Fate::kDropped;
+  const Version next = (window != nullptr ? window->placement.version : 0) + 1;
+  call.wish.reset();
+  if (task == MirrorTask::kPeek) {
+    answer(call, exists ? MirrorOutcome::kDone : MirrorOutcome::kMissing);
+  } else if (task == MirrorTask::kLookOnDisk) {
+    look_on_disk(call);
+  } else if (task == MirrorTask::kDrop && window != nullptr) {
+    if (!exists || call.dropped.value_or(window->id) != window->id) {
+      finish_drop(call, call.dropped ? windows_[*call.dropped] : *window);
+      return true;
+    }
+    call.dropped = window->id;
+    call.wish = {name, next, Fate::kDropped};
+    return false;
+  } else if (exists) {
+    open(call, *window);
+  } else if (task == MirrorTask::kAwait) {
+    return false;
+  } else if (window == nullptr && host_.has_folder() && !stored_) {
+    list_folder();
+    return false;
+  } else {
+    return serve_unplaced(call, next);
+  }
+  return true;
+}
+
+// Only a name's first window in a job can come from the folder.
+bool Mirrors::serve_unplaced(Call& call, Version next) {
+  const std::string name(call.asked.name.text());
+  const bool is_stored = next == 1 && stored_ && stored_->contains(name);
+  const MirrorUse use = is_stored ? *stored_->at(name).use : call.asked.use;
+  if (!is_stored && call.asked.task != MirrorTask::kOpen) {
+    answer(call, MirrorOutcome::kMissing);
+  } else if (call.asked.task == MirrorTask::kDrop) {
+    call.wish = {name, next, Fate::kDropped};
+  } else if (!call.asked.accepts(use)) {
+    answer(call, MirrorOutcome::kOtherUse);
+  } else {
+    call.wish = {name, next, is_stored ? Fate::kRead : Fate::kHeld, static_cast<std::uint8_t>(use)};
+  }
+  return !call.wish;
+}
+
+void Mirrors::open(const Call& call, Window& window) {
+  if (!window.is_held()) return answer(call, MirrorOutcome::kLost);
+  if (!call.asked.accepts(MirrorUse{window.placement.use}))
+    return answer(call, MirrorOutcome::kOtherUse);
+  if (!window.sender) {
+    window.sender = std::make_unique<Sender>(host_, static_cast<Post&>(*this), window.id);
+    window.sender->follow(window.placement.holders.front(), window.reign);
+    in_use_.insert(window.id);
+    review(window);
+  }
+  window.sender->users.insert(call.rank);
+  used_by_[call.rank].insert(window.id);
+  answer(call, MirrorOutcome::kDone, window.sender->target());
+}
+
+void Mirrors::answer(const Call& call, MirrorOutcome outcome, Rank target) {
+  if (!is_user(call.rank)) return;
+  wire::put(host_.deliver(wire::header_for<wire::MirrorResult>(call.rank, call.rank)),
+            wire::MirrorResult{call.asked.call, outcome, target});
+}
+
+MirrorOutcome Mirrors::report(const disk::FileError& error) {
+  host_.checkpoint_event({.trouble = error.what()});
+  return outcome_of(error);
+}
+
+// Earlier jobs write nothing more, so one list serves for the whole job.
+void Mirrors::list_folder() {
+  if (std::exchange(is_listing_, true)) return;
+  const auto found = std::make_shared<Stored>();
+  host_.on_disk([found](const Folder& folder) { *found = list_images(folder.files); },
+                [this, found](const disk::FileError* error) {
+                  is_listing_ = false;
+                  if (error == nullptr) {
+                    stored_ = std::move(*found);
+                    return serve_calls();
+                  }
+                  const MirrorOutcome outcome = report(*error);
+                  std::erase_if(calls_, [&](const Call& call) {
+                    if (call.wish || call.asked.task == MirrorTask::kAwait) return false;
+                    answer(call, outcome);
+                    return true;
+                  });
+                });
+}
+
+void Mirrors::look_on_disk(const Call& call) {
+  if (!host_.has_folder()) return answer(call, MirrorOutcome::kMissing);
+  const auto is_there = std::make_shared<bool>(false);
+  host_.on_disk(
+      [=](const Folder& folder) {
+        *is_there = list_images(folder.files).contains(call.asked.name.text());
+      },
+      [=, this](const disk::FileError*) {
+        answer(call, *is_there ? MirrorOutcome::kDone : MirrorOutcome::kMissing);
+      });
+}
+
+// Whoever dropped it before may not have lived to mark the folder.
+void Mirrors::finish_drop(const Call& call, const Window& dropped) {
+  if (!host_.has_folder()) return answer(call, MirrorOutcome::kDone);
+  host_.on_disk(
+      [last = dropped.placement](const Folder& folder) { folder.drop(last.name, last.version); },
+      [=, this](const disk::FileError* error) {
+        answer(call, error == nullptr ? MirrorOutcome::kDone : report(*error));
+      });
+}
+
+void Mirrors::send_wishes() {
+  std::map<std::string, Placement> by_name;
+  for (const Call& call : calls_) {
+    if (!call.wish || !by_name.emplace(call.wish->name, *call.wish).second) continue;
+    Placement& wish = by_name[call.wish->name];
+    if (wish.fate == Fate::kDropped) continue;
+    wish.holders = machines_.best(wish.name, {});
+    if (wish.holders.empty()) by_name.erase(call.wish->name);
+  }
+  for (const auto& [id, wish] : wishes_) by_name.emplace(wish.name, wish);
+  std::vector<Placement> all;
+  all.reserve(by_name.size());
+  for (auto& [name, wish] : by_name) all.push_back(std::move(wish));
+  if (all != wished_) host_.wish(wished_ = std::move(all));
+}
+
+}  // namespace tidelock::protocol::mirror
