@@ -84,6 +84,7 @@ CASE(it_outlasts_its_handles_and_grows_with_zeros) {
   CHECK_EQ(size_of(small.win), 16);
   CHECK_CLASS(small.epoch(0, [&] { CHECK_CLASS(small.put(0, 2, 1), MPI_ERR_RMA_RANGE); }),
               MPI_SUCCESS);
+  barrier();
   small.hold(0, MPI_LOCK_SHARED);  // which lasts through the growth
   barrier();
   if (me == ranks - 1) CHECK_EQ(size_of(Mirror("shared", 1 << 20).win), 1 << 20);

@@ -25,6 +25,8 @@ void LaterRank::start() {
   if (script_.tolerant) post(wire::Note{wire::Milestone::kNoticed});
   post(wire::Note{wire::Milestone::kCommunicates});
   if (simulation_.plan.saves != Plan::Saves::kNone) saver.emplace(simulation_, node_, rank, outbox);
+  if (simulation_.plan.mirrors != Plan::Saves::kNone)
+    mirror_user_.emplace(simulation_, node_, rank, outbox);
   step();
 }
 
@@ -57,6 +59,7 @@ void LaterRank::hear(const wire::Record& record) {
   using wire::Kind;
   const Rank source = record.header.source;
   simulation_.later.check_concerns(node_, rank, record);
+  if (mirror_user_) mirror_user_->take(record);
   if (record.header.kind == Kind::kMessage) {
     require(record.as<std::uint64_t>() == ++received_[source],
             "a message from rank {} to {} was lost, repeated or reordered", source, rank);
@@ -91,6 +94,7 @@ void LaterRank::act() {
   if (released_) return end_process(is_odd_one && script_.ending == Ending::kExitCode ? 3 << 8 : 0);
   if (finalizing_) return;
   if (saver) saver->act();
+  if (mirror_user_) mirror_user_->act();
   const ContextId revoked = wire::ids_of(own_.first).first;
   if (sent_ == 0 && rank == own_.first) post(wire::RevokeContext{revoked});
   const Time age = is_hurried_ ? script_.lasts : simulation_.scheduler.now() - started_at_;
@@ -109,6 +113,7 @@ void LaterRank::act() {
   if (has_lost_any && !script_.tolerant) return meet_loss();
   if (!has_all && !is_lost(rank)) return;
   finalizing_ = true;
+  if (mirror_user_) mirror_user_->leave();
   post(wire::Note{wire::Milestone::kFinalized});
 }
 

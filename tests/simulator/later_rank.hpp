@@ -8,6 +8,7 @@
 #include "harness/memory_outbox.hpp"
 #include "protocol/machine.hpp"
 #include "simulator/later_plan.hpp"
+#include "simulator/model_mirror_user.hpp"
 #include "simulator/model_saver.hpp"
 
 namespace tidelock::simulator {
@@ -65,6 +66,7 @@ class LaterRank {
   bool cut_off_ = false;
   bool released_ = false;
 
+  std::optional<ModelMirrorUser> mirror_user_;
   Buffer inbox_;
   std::uint64_t sent_ = 0;
   std::map<Rank, std::uint64_t> received_;

@@ -22,6 +22,7 @@ struct Options {
   bool bypass = false;
   bool late_gets = false;
   bool saves = false;
+  bool mirrors = false;
   bool verbose = false;
   Plan::OutsideNews outside_news = Plan::OutsideNews::kAllowed;
   Plan::Nesting nesting = Plan::Nesting::kNone;
@@ -121,6 +122,7 @@ int simulate(const Options& options) {
       plan.saves = options.scenario == "storm" ? Plan::Saves::kAmidSingleLosses
                                                : Plan::Saves::kAmidAnyFaults;
     }
+    if (options.mirrors) add_mirror_users(plan, options.scenario == "storm");
     plan.outside_news = options.outside_news;
     plan.nesting = options.nesting;
     if (options.patient) plan.window_handler_at = kForever;
@@ -182,6 +184,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--bypass", options.bypass, "Short frames travel as datagrams in every seed");
   app.add_flag("--late-gets", options.late_gets, "Excuse a get that is served after it failed");
   app.add_flag("--saves", options.saves, "The ranks of later worlds save and restore checkpoints");
+  app.add_flag("--mirrors", options.mirrors, "The ranks of later worlds use mirrored windows");
   using OutsideNews = tidelock::simulator::Plan::OutsideNews;
   const std::map<std::string, OutsideNews> news{{"none", OutsideNews::kNone},
                                                 {"denied", OutsideNews::kDenied}};

@@ -253,6 +253,12 @@ void Node::admission_refused(std::uint64_t token, const std::string& why) {
   simulation_.arrivals.refused(*this, token, why);
 }
 
-void Node::lock_event(const protocol::LockEvent& event) { simulation_.locks.lock_event(event); }
+void Node::lock_event(const protocol::LockEvent& event) {
+  if (event.mirrored.empty()) simulation_.locks.lock_event(event);
+}
+
+void Node::checkpoint_event(const protocol::CheckpointEvent& event) {
+  simulation_.mirrors.event(event);
+}
 
 }  // namespace tidelock::simulator

@@ -67,6 +67,7 @@ class Node final : protocol::Machine::Host {
   protocol::health::CoreReading read_cores() override;
   void rank_failed(const protocol::RankEnd& end) override;
   void lock_event(const protocol::LockEvent& event) override;
+  void checkpoint_event(const protocol::CheckpointEvent& event) override;
   void dismiss_ranks() override;
   void job_ended(const protocol::Verdict& verdict) override { verdict_ = verdict; }
   protocol::AttemptHost* attempts() override { return attempts_.get(); }

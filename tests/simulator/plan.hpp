@@ -132,6 +132,7 @@ struct Plan {
   // By the ranks of later worlds. Losses that are far apart must lose no checkpoint.
   enum class Saves : std::uint8_t { kNone, kAmidAnyFaults, kAmidSingleLosses };
   Saves saves = Saves::kNone;
+  Saves mirrors = Saves::kNone;  // the same for their epochs on mirrored windows
   // What ranks assert, and whether they keep to it. A false assertion shows that the checker works.
   enum class OutsideNews { kAllowed, kNone, kDenied };
   OutsideNews outside_news = OutsideNews::kAllowed;
@@ -148,6 +149,8 @@ struct Plan {
 
 // A job of that many machines, with one rank on each, no locks and no faults.
 Plan quiet_plan(std::size_t machines);
+// Later worlds use mirrored windows. Amid any faults, some more of those last as long as the job.
+void add_mirror_users(Plan& plan, bool amid_single_losses);
 // Zero machines means a random number of them.
 Plan random_plan(Random& random, std::size_t machines);
 // A busy job on a poor network, with one pause or cut of `length` after another.

@@ -7,6 +7,7 @@
 #include "simulator/health_checker.hpp"
 #include "simulator/later_worlds.hpp"
 #include "simulator/membership_checker.hpp"
+#include "simulator/mirror_checker.hpp"
 #include "simulator/model_rank.hpp"
 #include "simulator/nodes.hpp"
 #include "simulator/outcome_checker.hpp"
@@ -48,6 +49,7 @@ class Simulation {
   Arrivals arrivals{*this};
   AttemptChecker attempts{*this};
   TeamChecker teams{*this};
+  MirrorChecker mirrors{*this};
   Nodes nodes;
   std::deque<ModelRank> ranks;
   std::vector<Save> saves;

@@ -54,8 +54,8 @@ bool Choice::are_enough(const Machines& holders) const {
   const auto is_elsewhere = [&](MachineId id) { return domain_of(id) != domain_of(holders[0]); };
   if (std::ranges::any_of(holders, is_elsewhere)) return true;
   for (MachineId id = 0; id < directory_.machines(); ++id) {
-    if (!directory_.has_joined(id) || is_final(state(id)) || is_draining(id)) continue;
-    if (id != holders[0] && (holders.size() < 2 || (is_live(id) && is_elsewhere(id)))) return false;
+    if (!directory_.has_joined(id) || is_final(state(id)) || id == holders[0]) continue;
+    if (holders.size() < 2 || (is_live(id) && !is_draining(id) && is_elsewhere(id))) return false;
   }
   return true;
 }

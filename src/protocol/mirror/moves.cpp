@@ -91,6 +91,7 @@ void Mirrors::drop_copy(Window& window) {
 
 void Mirrors::announce(const Window& window, std::optional<int> copies) {
   host_.checkpoint_event({.name = window.placement.name,
+                          .step = static_cast<std::int64_t>(window.placement.version),
                           .copies = copies.value_or(0),
                           .holders = window.placement.holders,
                           .is_placement = !copies});

@@ -1,0 +1,21 @@
+"""Epochs on mirrored windows, while simulated machines fail, pause, join and retire."""
+
+import pytest
+
+from simulator.test_simulator import figure, short_stacks, simulate  # noqa: F401
+
+pytestmark = [pytest.mark.computing, pytest.mark.cores(1)]
+
+
+@pytest.mark.parametrize("scenario", ["worlds", "joins"])
+def test_every_history_is_one_of_a_single_machine(mpi, scenario):
+    output = simulate(mpi, scenario, "--mirrors", "--seed", 1000, "--seeds", 150)
+    for branch in ["takeovers", "mirrored updates repaired", "mirrored locks lost"]:
+        assert figure(output, branch) > 10
+
+
+@pytest.mark.parametrize("machines", [3, 8])
+def test_a_window_outlives_every_machine_that_the_job_started_with(mpi, machines):
+    output = simulate(mpi, "storm", "--mirrors", "--machines", machines, "--trials", 16)
+    assert figure(output, "placements on machines that joined") > 0
+    assert figure(output, "wait of a mirrored call, s", "most") < 5
