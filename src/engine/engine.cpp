@@ -92,6 +92,7 @@ class Loop final : public Engine, Machine::Host {
   void rank_ended(Rank rank, int wait_status) override;
   bool rank_finalized(Rank rank) const override { return machine_.rank_finalized(rank); }
   bool rank_has_left(Rank rank) override { return machine_.rank_has_left(rank); }
+  std::optional<int> recorded_status(Rank rank) override { return local(rank).recorded_status(); }
   void close_slots() override { machine_.close_slots(); }
   void abort_job(const Verdict& verdict) override { machine_.abort_job(verdict); }
   void abort_world(WorldId id, const Verdict& verdict) override {

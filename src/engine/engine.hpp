@@ -58,6 +58,8 @@ class Engine {
   virtual bool rank_finalized(Rank rank) const = 0;
   // Of a rank whose program has ended: whether MPI_Finalize had returned in it.
   virtual bool rank_has_left(Rank rank) = 0;
+  // Of the same, until rank_ended(): see wire::ExitRecord.
+  virtual std::optional<int> recorded_status(Rank rank) = 0;
 
   // The machine is about to be ended, so no new rank should start here.
   virtual void close_slots() = 0;

@@ -11,6 +11,7 @@
 #include "wire/control.hpp"
 #include "wire/delegation.hpp"
 #include "wire/early.hpp"
+#include "wire/exit_record.hpp"
 #include "wire/gate.hpp"
 #include "wire/health.hpp"
 #include "wire/intent.hpp"
@@ -139,6 +140,7 @@ struct Mailbox {
   std::atomic<std::uint32_t> is_open;  // once the rank has ended, no process may become it
   std::uint64_t own_heap;              // its offset
   Birth birth;
+  ExitRecord exit_record;
   std::atomic<bool> has_forked_with_shared;  // so a child may have its shared windows' memory
 
   static std::uint64_t watch_bit(ContextId window) { return std::uint64_t{1} << window % 64; }

@@ -27,6 +27,7 @@ class RankPort final : public protocol::Outbox {
   const wire::WaitNotice& wait_notice() const { return mailbox_->wait_notice; }
   const wire::TimeAccount& time_account() const { return mailbox_->account; }
   const wire::Traffic<wire::Counter>& traffic() const { return mailbox_->traffic; }
+  std::optional<int> recorded_status() const { return mailbox_->exit_record.wait_status(); }
   // Has the rank killed. What it has written still counts.
   void denounce() { corrupted_ = true; }
   bool corrupted() const { return corrupted_; }

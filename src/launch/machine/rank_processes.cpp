@@ -11,6 +11,7 @@
 #include "base/clock.hpp"
 #include "base/file_identity.hpp"
 #include "base/format.hpp"
+#include "wire/exit_record.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -148,7 +149,8 @@ void RankProcesses::on_child(pid_t pid, int wait_status, std::optional<ProcessMa
   if (found == by_child_.end()) {  // an adopted orphan, or an attempt's command
     if (!WIFEXITED(wait_status) && !WIFSIGNALED(wait_status)) return;
     for (auto& [rank, process] : processes_) {
-      if (process.inner != pid || !process.unwrapped_at) continue;
+      if (process.inner != pid || process.ended) continue;
+      if (process.inner_running && !process.unwrapped_at) process.ended_at = read_clock();
       forget_inner(process);
       process.wait_status = wait_status;
     }
@@ -177,25 +179,32 @@ bool RankProcesses::spare_srun_task(Process& process, int wait_status) const {
   return true;
 }
 
+// For one that has ended under a wrapper. The kernel's word counts first, and then the program's.
+// One that died without a word had a signal, and a shell passes on which.
+int RankProcesses::status_of_program(const Process& process, int wrappers_status) const {
+  if (const auto told = wait_status_of(process.inner_watch)) return *told;
+  if (process.wait_status) return *process.wait_status;
+  const int passed_on = unwrap_wait_status(wrappers_status);
+  const int recorded = engine_->recorded_status(process.rank).value_or(passed_on);
+  return recorded == wire::ExitRecord::kUnsaid && WIFSIGNALED(passed_on) ? passed_on : recorded;
+}
+
 void RankProcesses::conclude(Process& process, int wait_status) {
   if (spare_srun_task(process, wait_status)) forget_inner(process);
   process.unwrapped_at.reset();
+  const auto sight = process.inner_running ? process.probe->look() : std::nullopt;
+  const bool was_abandoned = sight && sight->halt < Halt::kCoreDump;
   // Failure is final, so a rank must not outlive its wrapper.
   if (process.inner_running) kill(process.inner, SIGKILL);
   forget_inner(process);
-  if (process.inner != 0 && !engine_->rank_has_left(process.rank)) {
-    wait_status = wait_status_of(process.inner_watch)
-                      .value_or(process.wait_status.value_or(unwrap_wait_status(wait_status)));
-  } else if (process.inner != 0 && is_ensemble_) {
-    // No script's status makes a member done whose model died as it wrote its results.
-    const int own = wait_status_of(process.inner_watch).value_or(process.wait_status.value_or(0));
-    if (WIFSIGNALED(own)) wait_status = own;
+  if (process.inner == 0 || process.ended) return set_ended(process, wait_status);
+  if (!engine_->rank_has_left(process.rank)) {
+    return set_ended(process, was_abandoned ? unwrap_wait_status(wait_status)
+                                            : status_of_program(process, wait_status));
   }
-  if (const int code = WEXITSTATUS(wait_status);
-      process.status_guessed && WIFEXITED(wait_status) && code != 0 && code < 128) {
-    late_exit_ = {code, formatted("rank {} {}", process.rank, describe_wait_status(wait_status))};
-  }
-  set_ended(process, wait_status);
+  // Both must have ended well. A member's budget depends on whether its model was killed.
+  const int own = status_of_program(process, wait_status);
+  set_ended(process, wait_status == 0 || (is_ensemble_ && WIFSIGNALED(own)) ? own : wait_status);
 }
 
 void RankProcesses::attached(Rank rank, pid_t pid) {
@@ -298,10 +307,9 @@ void RankProcesses::tick(Time now) {
     if (process.ended_at && now - *process.ended_at >= kWrapperGrace) {
       process.ended_at.reset();
       // After MPI_Finalize the wrapper may have work of its own, which the job waits for.
-      if (engine_->rank_has_left(rank)) continue;
-      if (!process.wait_status) process.wait_status = wait_status_of(process.inner_watch);
-      process.status_guessed = !process.wait_status && !process.ended;
-      set_ended(process, process.wait_status.value_or(W_EXITCODE(0, SIGKILL)));
+      if (process.ended || engine_->rank_has_left(rank)) continue;
+      set_ended(process, process.inner != 0 ? status_of_program(process, W_EXITCODE(0, SIGKILL))
+                                            : process.wait_status.value_or(W_EXITCODE(0, SIGKILL)));
     }
   }
 }

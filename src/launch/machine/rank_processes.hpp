@@ -64,8 +64,6 @@ class RankProcesses {
   // SIGTERM is ending the whole job, and gives it its status. So the death of a rank's script tells
   // nothing more, and a program that outlives the script ends with its own status.
   void note_job_ending() { job_is_ending_ = true; }
-  // A rank's own exit status, which its wrapper gave only after the engine had been told a guess.
-  const std::optional<protocol::Verdict>& late_exit() const { return late_exit_; }
   // Once the engine has returned: dismisses the ranks that are left, and gives them a moment.
   void terminate();
 
@@ -83,7 +81,6 @@ class RankProcesses {
     std::optional<Time> unwrapped_at;  // when SIGTERM killed its wrapper, in running time
     std::optional<Time> ended_at;
     std::optional<int> wait_status;  // of the process that was last probed
-    bool status_guessed = false;
     std::optional<ProcessProbe> probe;  // of the inner process, or else the child
     Time next_look{};
     Halt halt = Halt::kNone;
@@ -103,6 +100,7 @@ class RankProcesses {
   void reap();
   void on_child(pid_t pid, int wait_status, std::optional<ProcessMark> mark);
   bool spare_srun_task(Process& process, int wait_status) const;
+  int status_of_program(const Process& process, int wrappers_status) const;
   void conclude(Process& process, int wait_status);
   void on_unreaped_end(Process& process);
   void forget_inner(Process& process);
@@ -126,7 +124,6 @@ class RankProcesses {
   bool warned_ = false;
   bool job_is_ending_ = false;
   bool is_ensemble_ = false;
-  std::optional<protocol::Verdict> late_exit_;
   Fd reports_;
   std::optional<RankStarter> starter_;
 };

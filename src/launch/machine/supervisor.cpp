@@ -257,9 +257,6 @@ class MachineSupervisor final : public engine::Supervisor {
                                         " no longer has the last save of a checkpoint; the folder "
                                         "was replaced or changed after that was written"}};
     }
-    if (const auto& late = ranks_.late_exit(); late && !plan_.has_attempts()) {
-      outcome["flaw"] = {{"status", late->status}, {"reason", late->reason}};
-    }
     if (folder_ && outcome.at("majority") && outcome.at("first_live")) folder_->release();
     desk_->tell_waiters({{"outcome", outcome}});
     tell_last("outcome", std::move(outcome));

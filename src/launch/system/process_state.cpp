@@ -167,6 +167,10 @@ std::optional<rlim_t> hard_limit_of(pid_t pid, decltype(RLIMIT_CPU) resource) {
 std::optional<int> zombie_status(pid_t pid) {
   constexpr std::size_t kState = 3;  // fields as numbered in proc(5)
   constexpr std::size_t kExitCode = 52;
+  // Linux hides the links of a process that may not be traced, and shows 0 as its status.
+  std::error_code hidden;
+  std::ignore = fs::read_symlink(proc_folder(pid) + "/cwd", hidden);
+  if (hidden == std::errc::permission_denied) return std::nullopt;
   const std::string text = kernel_file(proc_folder(pid) + "/stat");
   const Strings fields = split(text.substr(text.rfind(')') + 1), " \n");
   if (fields.size() <= kExitCode - kState || fields[0] != "Z") return std::nullopt;

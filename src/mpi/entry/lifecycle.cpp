@@ -24,6 +24,7 @@
 #include "mpi/message/freed_receives.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/shelter.hpp"
+#include "mpi/port/own_end.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/python.hpp"
 #include "mpi/port/python_reductions.hpp"
@@ -146,6 +147,7 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   const char* level = name_of_thread_level(required);
   flush_output_by_line();
   port::attach();
+  port::record_own_end();
   unsetenv(wire::kMpichVariable);  // a tool that this rank runs may use any MPI
   unsetenv(wire::kOpenMpiVariable);
   if (const char* number = std::getenv(wire::kProgramVariable)) program_number = std::stoi(number);
@@ -196,6 +198,7 @@ void Finalize() {
   port::finalize();
   message::connections::await_partings();
   if (is_connected) leave_callers();
+  port::record_own_end();
   port::note_left();
   phase = Phase::kFinalized;
   if (unwritten) end_job(1, formatted("the last save is not on disk: {}", unwritten->what()));
