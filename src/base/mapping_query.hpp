@@ -30,6 +30,9 @@ struct MappingQuery {
   std::uint64_t inode = 0;
   std::uint32_t device_major = 0;
   std::uint32_t device_minor = 0;
+  std::uint32_t name_bytes = 0;
+  std::uint32_t build_id_bytes = 0;
+  char* name = nullptr;
 };
 
 }  // namespace tidelock

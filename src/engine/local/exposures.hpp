@@ -21,9 +21,17 @@ struct FilePlace {
   dev_t device = 0;
   ino_t inode = 0;
   std::int64_t offset = 0;
+  // Of a System V segment, whose id stands for its inode and is unique only there.
+  ino_t ipc_namespace = 0;
 
-  FilePlace operator+(std::int64_t bytes) const { return {device, inode, offset + bytes}; }
-  auto operator<=>(const FilePlace&) const = default;
+  FilePlace operator+(std::int64_t bytes) const {
+    return {device, inode, offset + bytes, ipc_namespace};
+  }
+  auto file() const { return std::tuple(ipc_namespace, device, inode); }
+  bool operator==(const FilePlace&) const = default;
+  auto operator<=>(const FilePlace& other) const {
+    return std::pair(file(), offset) <=> std::pair(other.file(), other.offset);
+  }
 };
 
 class Exposures {
@@ -76,9 +84,7 @@ class Exposures::Window {
     return first != mine_.end() && first->first < addresses.end;
   }
 
-  bool is_in_arena(const FilePlace& place) const {
-    return place.device == all_.arena_.device && place.inode == all_.arena_.inode;
-  }
+  bool is_in_arena(const FilePlace& place) const { return place.file() == all_.arena_.file(); }
 
   // This stays true, since what was written through the other window outlasts it.
   bool has_met_another() const { return has_met_another_; }

@@ -1,8 +1,10 @@
 #include "engine/local/file_pages.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <array>
 #include <fstream>
 #include <sstream>
 #include <vector>
@@ -19,10 +21,24 @@ namespace {
 constexpr std::uint64_t kPresent = std::uint64_t{1} << 63;
 constexpr std::uint64_t kOfFile = std::uint64_t{1} << 61;
 
+bool is_system_v(std::string_view path) { return path.starts_with("/SYSV"); }
+
+// A longer name makes the question fail.
+bool is_system_v_at(const Fd& maps, std::uint64_t address) {
+  std::array<char, sizeof "/SYSV00000000 (deleted)"> name{};
+  MappingQuery query{.address = address, .name_bytes = name.size(), .name = name.data()};
+  return query.ask(maps) && is_system_v(name.data());
+}
+
+ino_t ipc_namespace_in(const std::string& folder) {
+  struct stat file {};
+  return stat((folder + "/ns/ipc").c_str(), &file) == 0 ? file.st_ino : 0;
+}
+
 // By name, since asking a file system that hangs would hang too.
 bool is_on_disk(std::string_view path) {
   return path.starts_with('/') && !path.starts_with("/dev/") && !path.starts_with("/memfd:") &&
-         !path.starts_with("/SYSV") && !path.starts_with("/anon_hugepage");
+         !is_system_v(path) && !path.starts_with("/anon_hugepage");
 }
 
 // These two take a line of /proc/PID/maps.
@@ -51,24 +67,26 @@ bool is_write_protected(pid_t thread, const Stretch& addresses) {
   return false;
 }
 
-Fd open_mappings(const std::string& folder) {
+OpenMappings open_mappings(const std::string& folder) {
+  const ino_t ipc_namespace = ipc_namespace_in(folder);
   Fd maps(open((folder + "/maps").c_str(), O_RDONLY | O_CLOEXEC));
   if (!MappingQuery{.filter = MappingQuery::kOrNext}.ask(maps)) maps.reset();
-  return maps;
+  return {std::move(maps), ipc_namespace};
 }
 
 bool FilePages::survey(const std::string& folder) {
   parts_.clear();
   shared_.clear();
+  const ino_t ipc_namespace = ipc_namespace_in(folder);  // first, since the thread may end
   std::ifstream maps(folder + "/maps");
   if (maps.peek() == EOF) return false;
   for (std::string line; std::getline(maps, line);) {
-    const std::size_t path = line.find('/');
-    const bool on_disk =
-        path != std::string::npos && is_on_disk(std::string_view(line).substr(path));
+    const auto path = std::string_view(line).substr(std::min(line.find('/'), line.size()));
+    const bool on_disk = is_on_disk(path);
     const bool is_shared = mode_in(line).ends_with('s');
     if (!on_disk && !is_shared) continue;
-    const auto [addresses, place] = mapping_in(line);
+    auto [addresses, place] = mapping_in(line);
+    if (is_system_v(path)) place.ipc_namespace = ipc_namespace;
     if (on_disk)
       parts_.emplace(addresses.end, Part{static_cast<std::uint64_t>(addresses.begin), is_shared});
     if (is_shared) shared_.emplace(addresses.end, Shared{addresses, place});
@@ -77,18 +95,19 @@ bool FilePages::survey(const std::string& folder) {
 }
 
 std::vector<FilePages::Shared> FilePages::ask_for_shared(
-    const Fd& maps, const std::function<Stretch(std::int64_t)>& next) {
+    const OpenMappings& process, const std::function<Stretch(std::int64_t)>& next) {
   std::vector<Shared> found;
   constexpr std::uint64_t kBoth = MappingQuery::kShared | MappingQuery::kWritable;
   MappingQuery query{.filter = MappingQuery::kOrNext};
   for (Stretch mapped{0, 0}, wanted; !(wanted = next(mapped.end)).empty();) {
     query.address = std::max(wanted.begin, mapped.end);
-    if (!query.ask(maps)) break;
+    if (!query.ask(process.maps)) break;
     mapped = {static_cast<std::int64_t>(query.begin), static_cast<std::int64_t>(query.end)};
     if ((query.flags & kBoth) != kBoth || !next(mapped.begin).meets(mapped)) continue;
     found.push_back({mapped,
                      {makedev(query.device_major, query.device_minor), query.inode,
-                      static_cast<std::int64_t>(query.offset)}});
+                      static_cast<std::int64_t>(query.offset),
+                      is_system_v_at(process.maps, query.begin) ? process.ipc_namespace : 0}});
   }
   return found;
 }

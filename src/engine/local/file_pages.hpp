@@ -19,8 +19,13 @@ namespace tidelock::engine {
 // Whether any of the addresses is mapped, but not for writing. Reads /proc.
 bool is_write_protected(pid_t thread, const Stretch& addresses);
 
-// For ask_for_shared(). It is closed if the thread has ended, or before Linux 6.11.
-Fd open_mappings(const std::string& folder);
+struct OpenMappings {
+  Fd maps;  // closed if the thread has ended, or before Linux 6.11
+  ino_t ipc_namespace = 0;
+};
+
+// For ask_for_shared().
+OpenMappings open_mappings(const std::string& folder);
 
 class FilePages {
  public:
@@ -36,7 +41,7 @@ class FilePages {
   bool survey(const std::string& folder);
   // The shared, writable mappings that meet the stretches of `next`, which gives the first that
   // ends after an address. It asks about no others.
-  static std::vector<Shared> ask_for_shared(const Fd& maps,
+  static std::vector<Shared> ask_for_shared(const OpenMappings& process,
                                             const std::function<Stretch(std::int64_t)>& next);
   // Takes over what that one found on disks.
   void copy_files_of(const FilePages& other) { parts_ = other.parts_; }

@@ -168,12 +168,13 @@ void ProcessMemory::look_again(std::shared_ptr<void>& for_rank) {
   look_for_aliases();
   if (surveyed_from(0).empty()) return;
   if (!for_rank) {
-    const auto maps = std::make_shared<Fd>();
-    read_mappings([&](const std::string& folder) { return bool{*maps = open_mappings(folder)}; });
-    for_rank = maps;
+    const auto opened = std::make_shared<OpenMappings>();
+    read_mappings(
+        [&](const std::string& folder) { return bool{(*opened = open_mappings(folder)).maps}; });
+    for_rank = opened;
   }
   const auto found =
-      FilePages::ask_for_shared(*std::static_pointer_cast<Fd>(for_rank),
+      FilePages::ask_for_shared(*std::static_pointer_cast<OpenMappings>(for_rank),
                                 std::bind_front(&ProcessMemory::surveyed_from, this));
   has_attached({});  // the addresses of a region that has been detached may be in other use
   for (const auto& [mapped, place] : found) {
