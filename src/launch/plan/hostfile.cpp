@@ -147,7 +147,13 @@ bool is_count(const std::string& word) { return boost::all(word, boost::is_digit
 
 std::vector<Written> parse_words(const Strings& words) {
   std::vector<Written> entries;
-  for (const std::string& word : words) {
+  for (std::string_view last; const std::string& word : words) {
+    const std::string_view before = std::exchange(last, word);
+    if (is_count(word) && boost::istarts_with(before, "domain=")) {
+      throw UserError(
+          formatted("'{0} {1}' is unclear; write the domain's name without a space, or slots={1}",
+                    before, word));
+    }
     if (!entries.empty() && word.find('=') != std::string::npos) {
       apply_setting(entries.back(), word);
     } else if (!entries.empty() && is_count(word)) {
