@@ -1,5 +1,6 @@
 """The tidelock module. $MPI4PY_PYTHON names an interpreter whose mpi4py uses the standard ABI."""
 
+import gzip
 import os
 import re
 from pathlib import Path
@@ -192,3 +193,15 @@ def test_a_script_sees_a_machine_drain(mpi, start, tmp_path, monkeypatch):
 def test_arrays_are_saved_in_place(start):
     job = start("in_place.py", ranks=3, machines=2, options=["--checkpoint-every", 0])
     assert job.wait().stdout == "restored\n"
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("flags", [["-B"], ["-Bm", "mpi4py"]], ids=["plain", "module"])
+@pytest.mark.parametrize("keeper", ["memory", "thread", "many", "request"])
+def test_files_are_closed_at_the_exit_whatever_the_library_keeps(
+    start, tmp_path, monkeypatch, keeper, flags
+):
+    monkeypatch.chdir(tmp_path)
+    assert start("unclosed.py", keeper, flags=flags, ranks=1).wait().output == ""
+    assert [Path(name).read_text() for name in ("plain", "of_class", "report")] == ["42"] * 3
+    assert gzip.decompress(Path("packed").read_bytes()) == b"42"

@@ -27,6 +27,7 @@
 #include "mpi/port/own_end.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/python.hpp"
+#include "mpi/port/python_files.hpp"
 #include "mpi/port/python_reductions.hpp"
 #include "mpi/port/worlds.hpp"
 #include "mpi/queue/queue.hpp"
@@ -163,6 +164,7 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   phase = Phase::kRunning;
   pthread_atfork(nullptr, nullptr, note_fork);
   port::python::watch_for_exception();
+  port::python::close_files_at_exit();
   port::python::guard_reductions();
   const bool has_arguments = argc != nullptr && argv != nullptr;
   Info info = has_arguments ? describe_environment(*argc, *argv) : describe_environment(0, nullptr);

@@ -19,6 +19,7 @@
 #include <string_view>
 
 #include "mpi/port/python.hpp"
+#include "mpi/port/python_files.hpp"
 #include "mpi/port/threads.hpp"
 
 // Closes flang's units. Null unless the program holds that runtime.
@@ -31,19 +32,6 @@ namespace {
 using Function = void (*)();
 
 constexpr unsigned kSecondsForEach = 3;
-
-constexpr const char* kFlushPythonFiles = R"(
-def _tidelock_flush():
-    import _io, gc, sys
-    files = [each for each in gc.get_objects() if issubclass(type(each), _io._IOBase)]
-    for file in [sys.stdout, sys.stderr] + files:
-        try:
-            if file.writable():
-                file.flush()
-        except Exception:
-            pass
-_tidelock_flush()
-)";
 
 void flush_c() {
   __fsetlocking(stdin, FSETLOCKING_BYCALLER);  // a thread that waits for input holds its lock
@@ -65,7 +53,7 @@ void flush_cpp() {
 void flush_python() {
   if (!python::is_running()) return;
   shut_out_other_threads();
-  python::run(kFlushPythonFiles);
+  python::flush_files();
 }
 
 std::span<const Function> destructors_of(const dl_phdr_info& library) {

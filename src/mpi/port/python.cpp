@@ -70,11 +70,6 @@ bool is_main_program() {
   return argc > 0;
 }
 
-void run(const char* statements) {
-  const Gil gil;
-  PyRun_SimpleStringFlags(statements, nullptr);
-}
-
 void leave_interpreter() {
   if (is_running() && PyGILState_Check() != 0) PyEval_SaveThread();
 }

@@ -6,8 +6,6 @@ namespace tidelock::mpi::port::python {
 bool is_running();
 // Whether it is the process's main program, and not embedded in another.
 bool is_main_program();
-// Runs statements on this thread, once it has the interpreter's lock.
-void run(const char* statements);
 // Gives up the interpreter's lock for good, if this thread has it.
 void leave_interpreter();
 

@@ -36,7 +36,6 @@ TIDELOCK_FROM_PYTHON void* PyObject_CallMethod(void* object, const char* name, c
 TIDELOCK_FROM_PYTHON void* PyObject_GetAttrString(void* object, const char* name);
 TIDELOCK_FROM_PYTHON int PyObject_IsInstance(void* object, void* type);
 TIDELOCK_FROM_PYTHON void* PyObject_Type(void* object);
-TIDELOCK_FROM_PYTHON int PyRun_SimpleStringFlags(const char* text, void* flags);
 TIDELOCK_FROM_PYTHON void* PySys_GetObject(const char* name);
 TIDELOCK_FROM_PYTHON void* PyTuple_GetItem(void* tuple, ssize_t index);
 TIDELOCK_FROM_PYTHON void PyType_Modified(void* type);

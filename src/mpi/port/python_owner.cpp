@@ -17,7 +17,13 @@
 namespace tidelock::mpi::port::python {
 
 struct Reference {
-  void* object = nullptr;
+  explicit Reference(void* kept) : object(kept) { ++count; }
+  ~Reference() { --count; }
+  Reference(const Reference&) = delete;
+  Reference& operator=(const Reference&) = delete;
+
+  static inline std::size_t count = 0;  // the GIL guards it
+  void* object;
   Reference* next = nullptr;  // among the ended
 };
 
@@ -102,7 +108,7 @@ Owner newest_that(Test passes) {
       Py_IncRef(object);
       objects.reset();  // or a collection would find them all in use
       if (generation == 0 && left > kMostYoung) age_young_objects(left);
-      return Owner(new Reference{object});
+      return Owner(new Reference(object));
     }
   }
   return nullptr;
@@ -204,6 +210,8 @@ void LetGo::operator()(Reference* reference) const {
   } while (!ended.compare_exchange_weak(others, reference));
   if (others == nullptr && is_running()) Py_AddPendingCall(drop_ended, nullptr);
 }
+
+bool keeps_objects() { return Reference::count > 0; }
 
 void let_go_now() {
   in_interpreter([] { return Owner(); });

@@ -29,6 +29,9 @@ inline void let_go_of_ended() {
   }
 }
 
+// For the holder of the interpreter's lock.
+bool keeps_objects();
+
 enum class Class : std::uint8_t { kRequest, kPersistentRequest, kWindow };
 
 // The object that contains `handle`, or null if the caller is not mpi4py.
