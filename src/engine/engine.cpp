@@ -94,6 +94,9 @@ class Loop final : public Engine, Machine::Host {
   bool rank_has_left(Rank rank) override { return machine_.rank_has_left(rank); }
   std::optional<int> recorded_status(Rank rank) override { return local(rank).recorded_status(); }
   void close_slots() override { machine_.close_slots(); }
+  bool is_job_running() override {
+    return machine_.ask_membership(std::mem_fn(&protocol::Membership::is_running));
+  }
   void abort_job(const Verdict& verdict) override { machine_.abort_job(verdict); }
   void abort_world(WorldId id, const Verdict& verdict) override {
     machine_.abort_world(id, verdict);

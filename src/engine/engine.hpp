@@ -63,6 +63,7 @@ class Engine {
 
   // The machine is about to be ended, so no new rank should start here.
   virtual void close_slots() = 0;
+  virtual bool is_job_running() = 0;  // it has not begun to end here
   virtual void abort_job(const protocol::Verdict& verdict) = 0;
   virtual void abort_world(WorldId world, const protocol::Verdict& verdict) = 0;
   // See protocol::Machine for these six.

@@ -268,3 +268,13 @@ def outlive_during_the_last_writes(folder, gate, stuck, lost):
     result = job.finish()
     assert folder.steps() == {"a": 2}
     assert result.returncode == 0, result
+
+
+@pytest.mark.parametrize("errors", ["return", "fatal"])
+def test_the_time_limit_leaves_the_last_save_on_disk(folder, gate, stuck, errors):
+    job = folder.session(f"errors={errors}", env=stuck, options=["--timeout", 10])
+    hold_up_a_write(job, gate)
+    eventually(lambda: all(state(rank) == "Z" for rank in job.pids))
+    gate.unlink()
+    assert job.processes[0].wait(check=False).returncode == 124
+    assert folder.steps() == {"a": 2}

@@ -133,6 +133,23 @@ def test_a_time_limit_ends_the_job(mpiexec):
         assert "time limit" in only_message(result) and result.returncode == 124
 
 
+SAVER = "trap 'sleep 5; echo saved; exit' TERM; while :; do sleep .1; done"
+
+
+def test_ranks_have_time_to_save_at_the_time_limit(mpiexec):
+    result = mpiexec("--timeout", 3, "-n", 2, "--machines", 2, "sh", "-c", SAVER, check=False)
+    assert (result.returncode, result.stdout) == (124, "saved\n" * 2)
+
+
+def test_a_first_sigterm_does_not_cut_that_time(mpi):
+    script = SAVER.replace("sleep 5", "sleep 2; echo saving; sleep 5")
+    job = mpi.spawn(mpi.mpiexec, "--timeout", 3, "sh", "-c", script)
+    job.wait_for("saving")
+    os.kill(job.pid, signal.SIGTERM)
+    result = job.wait(check=False)
+    assert (result.returncode, result.stdout) == (124, "saving\nsaved\n")
+
+
 def test_user_signals_reach_the_ranks(mpi):
     script = 'trap "echo got; exit" USR1; echo "set $TIDELOCK_RANK"; while :; do sleep .1; done'
     job = mpi.spawn(mpi.mpiexec, "-n", 2, "--machines", 2, "sh", "-c", script)

@@ -19,6 +19,7 @@
 #include "launch/link/job_end_probe.hpp"
 #include "launch/link/output_state.hpp"
 #include "launch/link/pbs.hpp"
+#include "launch/link/time_limit.hpp"
 #include "launch/machine/attempt_strays.hpp"
 #include "launch/machine/event_recorder.hpp"
 #include "launch/plan/host_identity.hpp"
@@ -323,7 +324,7 @@ class Agent {
     const bool stands_in = !uplink_.attended() &&
                            (engine_->has_ranks() || clock_.running() - attended_at_ > kSilentAfter);
     if (stands_in && limit > 0 && job_time_ > from_seconds(limit)) {
-      engine_->abort_job({{"status", kTimeLimitStatus}, {"reason", time_limit_reason(limit)}});
+      warn({{"status", kTimeLimitStatus}, {"reason", time_limit_reason(limit)}}, false, true);
     }
     // A pipe cannot give an error, and an end of file would pass for the input's own.
     if (!uplink_.launcher_gone() || !streams_->input_is_used_up()) return;
@@ -415,7 +416,7 @@ class Agent {
       hurried_ = true;
       engine_->abort_job(message);
     } else if (type == "warn") {
-      engine_->warn(message, message.at("member"), !plan_.self);
+      warn(message, message.at("member"), !plan_.self);
     } else if (type == "finish") {
       engine_->finish();
     } else if (type == "suspend") {
@@ -424,6 +425,17 @@ class Agent {
     } else if (type == "suspend_others" && launcher_suspended_) {
       others_.lead(self_, message.at("machines").get<std::set<MachineId>>());
     }
+  }
+
+  // Hosts that no one launcher leads do not reach the time limit at the same moment. Those that are
+  // behind must not take the end of this one's ranks for a failure.
+  void warn(const Json& order, bool is_member, bool ends_job) {
+    const bool is_time_limit = order.at("status") == kTimeLimitStatus;
+    engine_->warn(order, is_member, ends_job || is_time_limit);
+    if (!is_time_limit || limit_news_ || (uplink_.attended() && !plan_.self)) return;
+    const Json news{{"type", "warn"}, {"status", kTimeLimitStatus}, {"reason", order.at("reason")}};
+    limit_news_.emplace(poller_, plan_.key, at_doubling_distances(plan_, self_))
+        .ask("pass_on", {{"order", news}});
   }
 
   // The launcher repeats its latest orders after every break.
@@ -436,7 +448,7 @@ class Agent {
 
   // To a host that has joined the job with a launcher of its own.
   void on_first_launchers_order(const Json& order) {
-    if (order.at("type") == "warn") return engine_->warn(order, true, true);
+    if (order.at("type") == "warn") return warn(order, true, true);
     pass_on_signal(order, first_launchers_serials_);
   }
 
@@ -516,6 +528,7 @@ class Agent {
   JobEndProbe job_end_;
   OtherShares others_;
   std::optional<Survey> awake_;
+  std::optional<Survey> limit_news_;
   MachineParts parts_;
   std::optional<RankStreams> streams_;
   std::optional<LatePrograms> late_programs_;

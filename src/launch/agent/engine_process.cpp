@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/join.hpp>
 #include <csignal>
 
+#include "launch/link/time_limit.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
 
@@ -125,8 +126,7 @@ void EngineProcess::on_exit(int wait_status) {
   named_witness_.reset();
   channel_->drain();
   if (outcome_.contains("status")) {
-    if (warned_at_)
-      outcome_.update({{"status", warning_.at("status")}, {"reason", warning_.at("reason")}});
+    if (warned_at_) overrule(outcome_, warning_);
     return;
   }
   kill_group(pid_);
@@ -207,7 +207,7 @@ void EngineProcess::warn(const Json& verdict, bool is_member, bool ends_job) {
   warned_at_ = clock_.running();
   warning_ = verdict;
   warning_ends_job_ = ends_job;
-  if (ends_job) channel_->send("job_ending");
+  if (ends_job) channel_->send("job_ending", {{"verdict", verdict}});
   resume_to_save(is_member, 0s);
 }
 

@@ -1,6 +1,7 @@
 #include "launch/front/job_result.hpp"
 
 #include "base/format.hpp"
+#include "launch/link/time_limit.hpp"
 #include "launch/watch/words.hpp"
 #include "protocol/attempt_host.hpp"
 
@@ -89,11 +90,9 @@ bool JobResult::nothing_runs(std::size_t stopped, std::size_t silent) const {
 Json JobResult::get() const {
   Json result = own_account();
   if (flaw_ && result.at("status") == 0) result.update(*flaw_);
-  if (foretold_) result.update(*foretold_);
-  // A time limit that only ended the stay of a complete job has cost it nothing.
-  const bool was_in_time = result.value("overtook_abort", false);
-  if (imposed_ && !(was_in_time && imposed_->at("status") == kTimeLimitStatus))
-    result.update(*imposed_);
+  for (const std::optional<Json>& order : {foretold_, imposed_}) {
+    if (order) overrule(result, *order);
+  }
   if (is_ensemble_) {
     // What this launcher imposes is a failure to start, unless it is a signal or the time limit.
     const int status = result.at("status");

@@ -13,6 +13,7 @@
 #include "launch/front/slurm_drains.hpp"
 #include "launch/front/stdin_feed.hpp"
 #include "launch/link/job_end_probe.hpp"
+#include "launch/link/time_limit.hpp"
 #include "launch/system/process.hpp"
 #include "launch/watch/registry.hpp"
 #include "launch/watch/transcript.hpp"
@@ -101,7 +102,7 @@ class Launcher {
       give_up_starting();
     if (const double limit = plan_.limits.run_timeout_s;
         limit > 0 && clock_.running() - followed_for_ > from_seconds(limit - plan_.age_s)) {
-      end_job(kTimeLimitStatus, time_limit_reason(limit));
+      reach_time_limit(limit);
     }
     if (started_ && !result_.settled()) slurm_drains_.tick(clock_.running());
     if (warned_at_ && clock_.running() - *warned_at_ > kTimeToSave) end_warning();
@@ -388,10 +389,25 @@ class Launcher {
                          plan_.limits.start_timeout_s));
   }
 
+  void begin_warning(const Json& verdict) {
+    if (warned_at_) return;
+    warned_at_ = clock_.running();
+    result_.foretell(verdict);
+    agents_.wake_agents();
+    for (auto& [id, agent] : agents_.entries()) warn(agent);
+    other_hosts_.pass_on(SIGTERM, "warn", verdict);
+  }
+
+  void reach_time_limit(double limit) {
+    if (result_.settled()) return;
+    const Json verdict{{"status", kTimeLimitStatus}, {"reason", time_limit_reason(limit)}};
+    started_ ? begin_warning(verdict) : end_job(verdict);
+  }
+
   // The shutdown of a host sends SIGTERM too, so with --self it ends only that host's share.
   void end_warning() {
     const Json& verdict = *result_.foretold();
-    if (!plan_.self) return end_job(verdict);
+    if (!plan_.self || verdict.at("status") == kTimeLimitStatus) return end_job(verdict);
     result_.impose(verdict.at("status"), verdict.at("reason"));
   }
 
@@ -497,13 +513,10 @@ class Launcher {
       if (!own_share) agents_.broadcast("abort", verdict);  // so that none waits for filters
     } else if (signal != SIGTERM || !started_) {
       end_job(verdict);
-    } else if (!warned_at_) {
-      warned_at_ = clock_.running();
-      result_.foretell(verdict);
-      agents_.wake_agents();
-      for (auto& [id, agent] : agents_.entries()) warn(agent);
-      other_hosts_.pass_on(signal, "warn", verdict);
-    } else if (clock_.running() - *warned_at_ > kSameSignal) {
+    } else if (!terminated_at_) {
+      terminated_at_ = clock_.running();
+      begin_warning(verdict);
+    } else if (clock_.running() - *terminated_at_ > kSameSignal) {
       end_warning();
     }
   }
@@ -550,7 +563,8 @@ class Launcher {
   bool told_remark_ = false;  // most hosts would make the same
   bool told_no_contact_ = false;
   int interrupted_by_ = 0;
-  std::optional<Time> warned_at_;
+  std::optional<Time> warned_at_;  // for SIGTERM or the time limit
+  std::optional<Time> terminated_at_;
   std::optional<Time> stop_by_;  // after Ctrl-Z
   std::optional<Time> relay_at_;
   std::optional<Time> others_stop_by_;

@@ -9,6 +9,7 @@
 #include "engine/net/roll_call.hpp"
 #include "launch/ensemble/ensemble.hpp"
 #include "launch/folder/checkpoint_folder.hpp"
+#include "launch/link/time_limit.hpp"
 #include "launch/machine/accountant.hpp"
 #include "launch/machine/admin_desk.hpp"
 #include "launch/machine/attempts.hpp"
@@ -284,13 +285,20 @@ class MachineSupervisor final : public engine::Supervisor {
     if (type == "warn" && (!teams_ || teams_->is_stopped() || message.at("signalled")))
       ranks_.warn(message.at("signalled"));
     if (type == "warn" && disk_ != nullptr) disk_->hurried = true;
-    if (type == "job_ending") ranks_.note_job_ending();
+    if (type == "job_ending") prepare_for_end(message.at("verdict"));
     if (type == "added") desk_->take_result(message);
     if (type == "close_slots") engine_->close_slots();
     if (type == "output_lost" && !attempts_) engine_->note_lost_output();
     if (type == "release_end" && message.at("hold") == holds_) engine_->release_end();
     if (attempts_ && type == "signal") attempts_->note_signal(message.at("signal"));
     if (type == "signal") ranks_.signal_all(message.at("signal"));
+  }
+
+  // A job that is complete has nothing to save, and only stays for the sake of silent machines.
+  void prepare_for_end(const Json& verdict) {
+    ranks_.note_job_ending();
+    if (verdict.at("status") == kTimeLimitStatus && !engine_->is_job_running())
+      engine_->abort_job({kTimeLimitStatus, verdict.at("reason")});
   }
 
   // A launcher on this host cannot be cut from it, and an ensemble's output is in its folder.

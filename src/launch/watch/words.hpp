@@ -25,7 +25,6 @@ std::string list_numbers(std::string_view noun, std::vector<Rank> numbers,
 std::string said_of_ranks(std::size_t count, const std::string& cause);
 // "a, b, c and 5 more".
 std::string list_names(const Strings& names);
-inline constexpr int kTimeLimitStatus = 124;
 std::string time_limit_reason(double seconds);
 // "1 lock" or "2 locks".
 std::string counted(std::size_t count, std::string_view noun);
