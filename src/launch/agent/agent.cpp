@@ -11,6 +11,7 @@
 #include "launch/agent/admission.hpp"
 #include "launch/agent/engine_process.hpp"
 #include "launch/agent/late_programs.hpp"
+#include "launch/agent/leftover_judge.hpp"
 #include "launch/agent/leftovers.hpp"
 #include "launch/agent/other_shares.hpp"
 #include "launch/agent/rank_streams.hpp"
@@ -20,7 +21,6 @@
 #include "launch/link/output_state.hpp"
 #include "launch/link/pbs.hpp"
 #include "launch/link/time_limit.hpp"
-#include "launch/machine/attempt_strays.hpp"
 #include "launch/machine/event_recorder.hpp"
 #include "launch/plan/host_identity.hpp"
 #include "launch/plan/ip_version.hpp"
@@ -228,11 +228,13 @@ class Agent {
 
   void await_leftovers(Json& outcome) {
     const bool succeeded = outcome.at("status") == 0;
-    // The agent's own helpers need a moment to die.
+    // One that its script has just killed needs a moment to die.
     const Time limit = std::max(from_seconds(plan_.limits.linger_s), kTurn);
-    linger(succeeded ? limit : std::min(limit, kShortLinger), succeeded && limit > kTurn,
-           Leftovers::any);
-    if (succeeded && plan_.limits.linger_s > 0) note_struck_leftovers(outcome);
+    linger(succeeded ? limit : std::min(limit, kShortLinger), succeeded && limit > kTurn, [this] {
+      judge_.look();
+      return Leftovers::any();
+    });
+    if (succeeded && plan_.limits.linger_s > 0) note_failed_leftovers(outcome);
     Leftovers leftovers;
     linger(kShortLinger, true, [&] { return leftovers.kill_all_but_readers(); });
     const bool cut_readers = leftovers.kill_all();
@@ -250,15 +252,12 @@ class Agent {
     uplink_.publish("events", {{"records", Json::array({record})}});
   }
 
-  void note_struck_leftovers(Json& outcome) {
-    linger(kSignalLag, false, [this] { return shared_signals_.may_yet_find(); });
-    const int signal = shared_signals_.find();
-    if (signal == 0) return;
-    outcome["flaw"] = {
-        {"status", 1},
-        {"reason",
-         formatted("output may be lost: on {}, a process that a rank left running {}",
-                   plan_.hosts[self_].name, describe_wait_status(W_EXITCODE(0, signal)))}};
+  void note_failed_leftovers(Json& outcome) {
+    linger(kSignalLag, false, [this] { return judge_.may_yet_find(); });
+    const std::optional<EndedChild> failed = judge_.failure();
+    if (!failed) return;
+    const std::string what = describe_failure(*failed, plan_.hosts[self_].name);
+    outcome["flaw"] = {{"status", 1}, {"reason", "output may be lost: " + what}};
   }
 
   // A rank that failed has been judged already, and its program may well have come late.
@@ -454,6 +453,10 @@ class Agent {
 
   void on_report(const std::string& type, const Json& message) {
     if (type == "events") uplink_.publish(type, message);
+    if (type == "leftover_ended")
+      on_leftover({message.at("pid"), message.at("status"), message.at("name")});
+    if (type == "no_ranks") judge_.note_end_of_ranks(clock_.running());
+    if (type == "ranks_ended") judge_.take_account(message.at("well"), message.at("had_sigterm"));
     if (type == "flaw") uplink_.send(type, flaw_ = message);
     if (type == "machine_added") {
       plan_.hosts.push_back(message.at("host"));
@@ -500,7 +503,7 @@ class Agent {
 
   // A scheduler that drains this host, or its shutdown, must cost the job only this machine.
   void on_signal(int signal) {
-    if (engine_ && !engine_->has_ranks()) shared_signals_.received(signal);
+    if (engine_) judge_.received(signal, engine_->has_ranks());
     if (signal == SIGINT && stands_for_step()) return on_steps_signal(signal);
     const bool in_step = !plan_.srun_tasks.empty() || is_step_of_launcher();
     if (signal == SIGINT && in_step) return;  // scancel's
@@ -510,10 +513,27 @@ class Agent {
       return;
     }
     child_changed_ = true;
-    reap_children([this](pid_t pid, int wait_status) {
-      if (engine_ && engine_->ended()) shared_signals_.leftover_ended(wait_status);
-      if (engine_) engine_->child_changed(pid, wait_status);
-    });
+    std::string name;
+    reap_children(
+        [&](pid_t pid, int wait_status) {
+          on_child({pid, wait_status, name});
+        },
+        [&](pid_t pid) { name = program_name_of(pid); });
+  }
+
+  void on_child(const EndedChild& child) {
+    if (!engine_) return;
+    if (engine_->is_own(child.pid)) {
+      engine_->child_changed(child.pid, child.wait_status);
+      // An engine reaps nothing while it ends.
+      if (engine_->ended()) judge_.note_end_of_ranks(clock_.running());
+    } else if (WIFEXITED(child.wait_status) || WIFSIGNALED(child.wait_status)) {
+      on_leftover(child);
+    }
+  }
+
+  void on_leftover(const EndedChild& child) {
+    judge_.leftover_ended(child, engine_->has_ranks(), clock_.running());
   }
 
   Plan plan_;
@@ -523,7 +543,7 @@ class Agent {
   RunningClock clock_{read_clock, kBeatInterval};
   Signals signals_;
   std::optional<Signals> step_signals_;
-  SharedSignals shared_signals_;
+  LeftoverJudge judge_;
   Uplink uplink_;
   JobEndProbe job_end_;
   OtherShares others_;

@@ -61,7 +61,7 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
     outcome_ = {{"lost", message.at("reason")}, {"started", running_}};
   } else if (type == "process") {
     minder_->rank_runs_in(message.at("rank"), message.at("pid"));
-    if (message.at("pid") == 0) --ranks_left_;
+    if (message.at("pid") == 0 && --ranks_left_ == 0) on_message_("no_ranks", message);
   } else if (type == "children") {
     has_children_ = message.at("any");
   } else if (type == "end_held") {
@@ -86,6 +86,11 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
     running_ = running_ || type == "running";
     on_message_(type, message);
   }
+}
+
+bool EngineProcess::is_own(pid_t child) const {
+  return (child == pid_ && !ended_) || (witness_ && witness_->pid() == child) ||
+         (named_witness_ && named_witness_->pid() == child);
 }
 
 void EngineProcess::child_changed(pid_t pid, int wait_status) {

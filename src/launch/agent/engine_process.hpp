@@ -16,6 +16,8 @@ class EngineProcess {
                 const RunningClock& clock,
                 std::function<void(const std::string&, const Json&)> on_message);
 
+  // The engine, or one of the helpers.
+  bool is_own(pid_t child) const;
   void child_changed(pid_t pid, int wait_status);
   void tick();
 

@@ -1,7 +1,5 @@
 #include "launch/agent/leftovers.hpp"
 
-#include <sys/wait.h>
-
 #include <algorithm>
 #include <csignal>
 #include <iterator>
@@ -48,22 +46,6 @@ bool Leftovers::end(pid_t child) {
   if (alive) killed_.insert(program_name_of(child));
   kill(child, SIGKILL);
   return alive;
-}
-
-// The agent's own helpers die of SIGKILL, and its own writes can raise SIGPIPE.
-void SharedSignals::leftover_ended(int wait_status) {
-  const int own = unwrap_wait_status(wait_status);
-  if (WIFSIGNALED(own) && WTERMSIG(own) != SIGKILL && WTERMSIG(own) != SIGPIPE)
-    fatal_.insert(WTERMSIG(own));
-}
-
-int SharedSignals::find() const {
-  sigset_t pending;
-  sigpending(&pending);
-  const auto found = std::ranges::find_if(fatal_, [&](int signal) {
-    return received_.contains(signal) || sigismember(&pending, signal) == 1;
-  });
-  return found != fatal_.end() ? *found : 0;
 }
 
 }  // namespace tidelock::launch

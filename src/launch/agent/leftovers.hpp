@@ -30,21 +30,4 @@ class Leftovers {
   std::set<std::string> killed_;
 };
 
-// Finds out whether a signal that ended a leftover reached this process too, as a scheduler's does.
-// A script that ends its own monitor signals only that.
-class SharedSignals {
- public:
-  void leftover_ended(int wait_status);
-  // For one that this process has taken. It blocks the others, so they stay pending.
-  void received(int signal) { received_.insert(signal); }
-
-  // Zero if there is none.
-  int find() const;
-  bool may_yet_find() const { return !fatal_.empty() && find() == 0; }
-
- private:
-  std::set<int> fatal_;
-  std::set<int> received_;
-};
-
 }  // namespace tidelock::launch

@@ -32,7 +32,8 @@ TermWitness::TermWitness(pid_t group, const Strings& command) {
 }
 
 TermWitness::~TermWitness() {
-  if (pid_ != 0) kill(pid_, SIGKILL);
+  // Reaped here, or it would pass for a process that a rank had left running.
+  if (pid_ != 0 && kill(pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
 }
 
 bool TermWitness::testifies(pid_t pid, int wait_status) {

@@ -16,6 +16,7 @@ class TermWitness {
   TermWitness(const TermWitness&) = delete;
   TermWitness& operator=(const TermWitness&) = delete;
 
+  pid_t pid() const { return pid_; }
   // Whether this change in a child is the witness's death by SIGTERM.
   bool testifies(pid_t pid, int wait_status);
 

@@ -84,11 +84,7 @@ std::optional<std::string> kill_marked(const ProcessMarks& marks) {
 
 std::map<ProcessMark, MarkedSight> look_at_marked(const ProcessMarks& marks) {
   std::map<ProcessMark, MarkedSight> found;
-  for (const pid_t child : marked_children(marks)) {
-    MarkedSight& sight = found[mark_of(child).value_or(0)];
-    sight.children.push_back(child);
-    sight.held_off |= signals_held_off_by_family(child);
-  }
+  for (const pid_t child : marked_children(marks)) found[mark_of(child).value_or(0)].add(child);
   return found;
 }
 

@@ -26,7 +26,19 @@ using ProcessMarks = std::set<ProcessMark>;
 // Each is the only reading end of its pipe. Old kernels signal all of them when any one is closed.
 using Lifelines = std::array<Fd, 2>;
 
+struct EndedChild {
+  pid_t pid = 0;
+  int wait_status = 0;
+  std::string name;
+  std::optional<ProcessMark> mark;
+};
+
 struct MarkedSight {
+  void add(pid_t child) {
+    children.push_back(child);
+    held_off |= signals_held_off_by_family(child);
+  }
+
   std::vector<pid_t> children;
   SignalSet held_off;  // by any of them, or by a descendant
 };

@@ -116,11 +116,12 @@ void collect(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
       killed.value_or("a process"), plan.hosts[spec.self].name));
 }
 
-Verdict verdict_on(const AttemptStrays& strays, const std::string& host) {
-  const int signal = strays.fatal_signal();
-  if (signal == 0) return {};
-  return {128 + signal, formatted("a process that a rank left running on {} {}", host,
-                                  describe_wait_status(W_EXITCODE(0, signal)))};
+// A step may fail because its rank has, and the reason with the higher status is the one told.
+Verdict verdict_on(const Strays& strays, const std::string& host) {
+  const std::optional<EndedChild> stray = strays.failure();
+  if (!stray) return {};
+  const int signal = signal_behind(stray->wait_status);
+  return {signal != 0 ? 128 + signal : 1, describe_failure(*stray, host)};
 }
 
 }  // namespace
@@ -325,17 +326,18 @@ void Attempts::rank_moved(Rank rank, pid_t pid) {
   found->second.strays.rank_ended(rank, clock_.running());
 }
 
-void Attempts::child_ended(pid_t pid, int wait_status, std::optional<ProcessMark> mark) {
+void Attempts::child_ended(const EndedChild& child) {
   read_reports();
   for (auto& [world, attempt] : attempts_) {
-    if (attempt.command == pid) {
+    if (attempt.command == child.pid) {
       process_ended(attempt);
-      return command_ended(world, wait_status);
+      return command_ended(world, child.wait_status);
     }
     for (const auto& [rank, its_mark] : attempt.spec->rank_marks) {
-      if (its_mark != mark || *attempt.is_killed || machine_->plan.limits.linger_s == 0) continue;
+      if (its_mark != child.mark || *attempt.is_killed || machine_->plan.limits.linger_s == 0)
+        continue;
       process_ended(attempt);
-      attempt.strays.stray_ended(rank, pid, wait_status, clock_.running());
+      attempt.strays.stray_ended(rank, child, clock_.running());
     }
   }
 }

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "launch/machine/attempt_spec.hpp"
-#include "launch/machine/attempt_strays.hpp"
 #include "launch/machine/rank_processes.hpp"
+#include "launch/machine/strays.hpp"
 
 namespace tidelock::launch {
 
@@ -32,7 +32,7 @@ class Attempts final : public protocol::AttemptHost {
   // finished.
   void rank_moved(Rank rank, pid_t pid);
   // For a child that is no rank.
-  void child_ended(pid_t pid, int wait_status, std::optional<ProcessMark> mark);
+  void child_ended(const EndedChild& child);
 
  private:
   struct Attempt {
@@ -46,7 +46,7 @@ class Attempts final : public protocol::AttemptHost {
     std::optional<Time> give_up_step_at;       // once it is killed, in case the file system hangs
     Time judge_at{};                           // a SIGTERM until then may explain its last end
     std::optional<protocol::Verdict> verdict;  // of its step, which waits for that
-    AttemptStrays strays;
+    Strays strays;
     bool leaves_slow = false;
     bool had_warning_signal = false;
   };

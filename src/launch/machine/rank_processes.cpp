@@ -57,6 +57,7 @@ void RankProcesses::prepare(const Plan& plan, engine::Engine& engine) {
   engine_ = &engine;
   has_srun_tasks_ = !plan.srun_tasks.empty();
   is_ensemble_ = plan.is_ensemble();
+  has_attempts_ = plan.has_attempts();
   if (plan.world_size() > 1) trap_.emplace(plan, engine);
   descriptor_server_.emplace(engine);
   settings_ = {formatted("{}={}", kJobVariable, plan.job_id()), descriptor_server_->setting()};
@@ -138,12 +139,21 @@ void RankProcesses::read_reports() {
 }
 
 void RankProcesses::reap() {
-  std::optional<ProcessMark> mark;
-  reap_children([&](pid_t pid, int status) { on_child(pid, status, mark); },
-                [&](pid_t pid) { mark = mark_of(pid); });
+  EndedChild child;
+  const auto look = [&](pid_t pid) {
+    child = by_child_.contains(pid) ? EndedChild{pid}
+                                    : EndedChild{pid, 0, program_name_of(pid), mark_of(pid)};
+  };
+  const auto take = [&](pid_t /*pid*/, int wait_status) {
+    child.wait_status = wait_status;
+    on_child(child);
+  };
+  reap_children(take, look);
 }
 
-void RankProcesses::on_child(pid_t pid, int wait_status, std::optional<ProcessMark> mark) {
+void RankProcesses::on_child(const EndedChild& child) {
+  const pid_t pid = child.pid;
+  const int wait_status = child.wait_status;
   read_reports();
   const auto found = by_child_.find(pid);
   if (found == by_child_.end()) {  // an adopted orphan, or an attempt's command
@@ -154,7 +164,7 @@ void RankProcesses::on_child(pid_t pid, int wait_status, std::optional<ProcessMa
       forget_inner(process);
       process.wait_status = wait_status;
     }
-    return handlers_.other_child_ended(pid, wait_status, mark);
+    return handlers_.other_child_ended(child);
   }
   Process& process = *found->second;
   if (WIFSTOPPED(wait_status) || WIFCONTINUED(wait_status)) {
@@ -202,9 +212,9 @@ void RankProcesses::conclude(Process& process, int wait_status) {
     return set_ended(process, was_abandoned ? unwrap_wait_status(wait_status)
                                             : status_of_program(process, wait_status));
   }
-  // Both must have ended well. A member's budget depends on whether its model was killed.
+  // Both must have ended well. An attempt starts again if its program was killed.
   const int own = status_of_program(process, wait_status);
-  set_ended(process, wait_status == 0 || (is_ensemble_ && WIFSIGNALED(own)) ? own : wait_status);
+  set_ended(process, wait_status == 0 || (has_attempts_ && WIFSIGNALED(own)) ? own : wait_status);
 }
 
 void RankProcesses::attached(Rank rank, pid_t pid) {
@@ -327,14 +337,17 @@ void RankProcesses::set_halt(Process& process, Halt halt) {
   }
 }
 
+bool RankProcesses::have_all_ended() const {
+  return std::ranges::all_of(processes_, [](const auto& entry) { return entry.second.ended; });
+}
+
 void RankProcesses::set_ended(Process& process, int wait_status) {
   if (std::exchange(process.ended, true)) return;
   ended_.push_back(process.rank);
+  any_has_failed_ |=
+      wait_status != 0 || (process.attached && !engine_->rank_finalized(process.rank));
   handlers_.moved(process.rank, 0);
-  const auto has_ended = [](const auto& entry) { return entry.second.ended; };
-  if (std::ranges::all_of(processes_, has_ended) && has_children()) {
-    engine_->note_leftovers(process.rank);
-  }
+  if (have_all_ended() && has_children()) engine_->note_leftovers(process.rank);
   engine_->rank_ended(process.rank, wait_status);
 }
 

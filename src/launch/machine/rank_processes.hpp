@@ -24,7 +24,7 @@ class RankProcesses {
     std::function<void(Rank, Halt, Time lasted)> halted;
     // For a later rank, before its end. One of the first world ends the job instead.
     std::function<void(Rank, const std::string& why)> not_started;
-    std::function<void(pid_t, int wait_status, std::optional<ProcessMark>)> other_child_ended;
+    std::function<void(const EndedChild&)> other_child_ended;
   };
 
   struct View {
@@ -64,6 +64,9 @@ class RankProcesses {
   // SIGTERM is ending the whole job, and gives it its status. So the death of a rank's script tells
   // nothing more, and a program that outlives the script ends with its own status.
   void note_job_ending() { job_is_ending_ = true; }
+  // Whether each rank here has run its course, so that none has taken others along with it.
+  bool have_all_ended_well() const { return have_all_ended() && !any_has_failed_; }
+  void note_failure() { any_has_failed_ = true; }  // of a team, whose ranks here may have ended well
   // Once the engine has returned: dismisses the ranks that are left, and gives them a moment.
   void terminate();
 
@@ -80,7 +83,7 @@ class RankProcesses {
     bool inner_running = false;
     std::optional<Time> unwrapped_at;  // when SIGTERM killed its wrapper, in running time
     std::optional<Time> ended_at;
-    std::optional<int> wait_status;  // of the process that was last probed
+    std::optional<int> wait_status;     // of the process that was last probed
     std::optional<ProcessProbe> probe;  // of the inner process, or else the child
     Time next_look{};
     Halt halt = Halt::kNone;
@@ -93,12 +96,13 @@ class RankProcesses {
     bool ended = false;
   };
 
+  bool have_all_ended() const;
   bool can_save(const Process& process) const;
   void hand_to_starter(std::vector<RankStart> starts);
   void give_up_starting(Rank rank, const std::string& why);
   void read_reports();
   void reap();
-  void on_child(pid_t pid, int wait_status, std::optional<ProcessMark> mark);
+  void on_child(const EndedChild& child);
   bool spare_srun_task(Process& process, int wait_status) const;
   int status_of_program(const Process& process, int wrappers_status) const;
   void conclude(Process& process, int wait_status);
@@ -121,9 +125,11 @@ class RankProcesses {
   std::optional<OtherMpiTrap> trap_;
   std::optional<DescriptorServer> descriptor_server_;
   bool has_srun_tasks_ = false;
+  bool any_has_failed_ = false;
   bool warned_ = false;
   bool job_is_ending_ = false;
   bool is_ensemble_ = false;
+  bool has_attempts_ = false;
   Fd reports_;
   std::optional<RankStarter> starter_;
 };

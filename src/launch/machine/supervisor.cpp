@@ -73,10 +73,7 @@ class MachineSupervisor final : public engine::Supervisor {
              },
              [this](Rank rank, Halt halt, Time lasted) { events_.rank_halted(rank, halt, lasted); },
              [this](Rank rank, const std::string& why) { cannot_start(rank, why); },
-             [this](pid_t pid, int wait_status, std::optional<ProcessMark> mark) {
-               if (attempts_) attempts_->child_ended(pid, wait_status, mark);
-               tell_of_children();
-             }}),
+             [this](const EndedChild& child) { other_child_ended(child); }}),
         later_(std::make_shared<LaterRanks>(
             LaterRanks{plan, parts.binding.value(), std::move(parts.pipes)})),
         events_(plan, parts.self) {
@@ -198,7 +195,9 @@ class MachineSupervisor final : public engine::Supervisor {
     events_.link_stuck(machine, seen);
   }
 
-  void rank_failed(const protocol::RankEnd& end) override { events_.rank_failed(end); }
+  void rank_failed(const protocol::RankEnd& end) override {
+    if (!is_out_of_time_ || signal_behind(end.wait_status) != SIGTERM) events_.rank_failed(end);
+  }
   void rank_aborted(Rank rank, const protocol::Verdict& verdict) override {
     events_.rank_aborted(rank, verdict);
   }
@@ -260,6 +259,8 @@ class MachineSupervisor final : public engine::Supervisor {
     }
     if (folder_ && outcome.at("majority") && outcome.at("first_live")) folder_->release();
     desk_->tell_waiters({{"outcome", outcome}});
+    agent_.send("ranks_ended", {{"well", ranks_.have_all_ended_well() && !attempts_},
+                                {"had_sigterm", is_pending(SIGTERM)}});
     tell_last("outcome", std::move(outcome));
     ranks_.terminate();
   }
@@ -297,7 +298,8 @@ class MachineSupervisor final : public engine::Supervisor {
   // A job that is complete has nothing to save, and only stays for the sake of silent machines.
   void prepare_for_end(const Json& verdict) {
     ranks_.note_job_ending();
-    if (verdict.at("status") == kTimeLimitStatus && !engine_->is_job_running())
+    is_out_of_time_ = verdict.at("status") == kTimeLimitStatus;
+    if (is_out_of_time_ && !engine_->is_job_running())
       engine_->abort_job({kTimeLimitStatus, verdict.at("reason")});
   }
 
@@ -306,6 +308,16 @@ class MachineSupervisor final : public engine::Supervisor {
     if (plan_.hosts[self_].local || attempts_) return;
     engine_->hold_end();
     agent_.send("end_held", {{"hold", ++holds_}, {"finalized", engine_->rank_finalized(rank)}});
+  }
+
+  void other_child_ended(const EndedChild& child) {
+    if (attempts_) {
+      attempts_->child_ended(child);
+    } else {
+      agent_.send("leftover_ended",
+                  {{"pid", child.pid}, {"status", child.wait_status}, {"name", child.name}});
+    }
+    tell_of_children();
   }
 
   void tell_of_children() {
@@ -326,6 +338,7 @@ class MachineSupervisor final : public engine::Supervisor {
   int lifeline_;
   bool has_initial_handler_;
   bool has_children_ = false;
+  bool is_out_of_time_ = false;  // so the ranks that die of SIGTERM are no news
   std::uint64_t holds_ = 0;
   engine::Poller poller_;  // for the channels, which outlive the engine
   engine::Engine* engine_ = nullptr;

@@ -5,7 +5,7 @@
 
 #include "base/format.hpp"
 #include "launch/link/pulse.hpp"
-#include "launch/machine/attempt_strays.hpp"
+#include "launch/machine/strays.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -113,6 +113,7 @@ void TeamAttempts::warn_attempt(WorldId world, AttemptCause /*cause*/) {
 void TeamAttempts::kill_attempt(WorldId world, AttemptCause cause) {
   Attempt& attempt = attempts_.at(world);
   attempt.is_killed = true;
+  ranks_.note_failure();
   attempt.is_struck = cause >= AttemptCause::kKilled;
   if (!attempt.is_struck || is_stopped_) return;
   strays_.merge(attempt.marks);

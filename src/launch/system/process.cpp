@@ -292,6 +292,12 @@ void block_signals(std::initializer_list<int> signals) {
   sigprocmask(SIG_BLOCK, &set, nullptr);
 }
 
+bool is_pending(int signal) {
+  sigset_t pending;
+  sigpending(&pending);
+  return sigismember(&pending, signal) == 1;
+}
+
 void block_outside_signals() {
   sigset_t set;
   sigfillset(&set);

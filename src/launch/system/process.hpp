@@ -83,6 +83,7 @@ class Signals {
 void block_signals(std::initializer_list<int> signals);
 // All but faults and SIGTSTP. A scheduler sends its signals, meant for ranks, to every process.
 void block_outside_signals();
+bool is_pending(int signal);
 void unblock_all_signals();
 
 }  // namespace tidelock::launch
