@@ -42,3 +42,14 @@ def test_a_filter_that_finds_nothing_has_not_failed(ensemble: Ensemble) -> None:
 def test_a_ranks_own_failure_is_told_before_its_steps(ensemble: Ensemble) -> None:
     script = "(while [ -e /proc/$$ ]; do sleep .01; done; exit 4) & exit 3"
     assert "status 3" in ensemble.run(ONE, command=shell(script), status=1).stderr
+
+
+@pytest.mark.parametrize("rest", ["| tee log", "; exit $?"], ids=["tee", "exit"])
+@pytest.mark.parametrize("words, status", [("return 2", 2), ("raise 9", 0), ("_exit 0", 0)])
+def test_a_team_starts_again_only_if_its_model_was_killed(mpi, tmp_path, words: str, status: int, rest: str) -> None:
+    model = f"{mpi.program('launch/ends')} late {words} {rest}"
+    script = f"export TIDELOCK_ATTEMPT=$(echo >> starts; wc -l < starts); {model}"
+    command = [mpi.mpiexec, "-n", 1, "--team-size", 1, *shell(script)]
+    job = mpi.spawn(mpi.program("launch/without_pidfd"), *command, cwd=tmp_path)
+    assert job.wait(check=False).returncode == status
+    assert (tmp_path / "starts").read_text().count("\n") == (2 if words == "raise 9" else 1)

@@ -19,7 +19,7 @@ END
 cc -shared -fPIC "$HERE/../ensemble/old_kernel.c" -o old.so && "$BIN/mpifort" model.f90 -o model || exit 2
 statuses=()
 for how in end stop code error missing; do
-  LD_PRELOAD=$WORK/old.so job -n 2 sh -c "./model $how | tee log" < /dev/null
+  LD_PRELOAD=$WORK/old.so job -n 2 sh -c "./model $how | tee log" < /dev/null 2>> said
   statuses+=($?)
 done
 ((statuses[4] != 0)) && statuses[4]=failed # compilers differ in how
