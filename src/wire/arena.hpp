@@ -33,7 +33,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 25;
+inline constexpr std::uint32_t kArenaVersion = 26;
 
 // Offsets in the arena.
 struct Heaps {
