@@ -138,6 +138,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [old-systems](old-systems.md) | Building on the systems that clusters run |
 | [bad-hosts-in-ensembles](bad-hosts-in-ensembles.md) | Bad hosts in an ensemble |
 | [done-on-proof](done-on-proof.md) | A member is done only on proof |
+| [exit-records](exit-records.md) | How the ends of wrapped programs and background steps are known, the time limit, and Python's open files |
 | [end-on-proof](end-on-proof.md) | A machine ends only when its output is accounted for |
 | [tracing-members](tracing-members.md) | Tracing a member's processes |
 
@@ -341,6 +342,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [respawns_use_up_limit](bugs/respawns_use_up_limit.md) | Under `ulimit -f`, each new rank used up 5 MiB of the limit |
 | [much_attached](bugs/much_attached.md) | Many regions or dynamic windows made a healthy machine unreachable |
 | [attached_alias](bugs/attached_alias.md) | A report missed an alias in a dynamic window |
+| [same_number](bugs/same_number.md) | Two System V segments passed for one |
 | [private_attach](bugs/private_attach.md) | Attaching private memory became 250 times slower |
 
 ### Checkpoints and spares

@@ -1,6 +1,6 @@
 # Before Linux 6.15, a model's late death under a script goes unseen
 
-Found by a tester (a model), with a preloaded library that imitates such a kernel. It is open.
+Found by a tester (a model), with a preloaded library that imitates such a kernel. It was open until [the library recorded its own end](../exit-records.md).
 
 **How it showed.** The script was `./model | tee log`. The model was killed as it wrote its result, after `MPI_Finalize`. About half of 40 members were done with half a result.
 
@@ -10,4 +10,4 @@ If the model is killed before `MPI_Finalize`, the script's 0 stands in for its s
 
 **Tried, and dropped.** In a prototype the library's destructor left a sign, and an unknown status without it counted as a death. The case then held. But a sound model that ends by `_exit` leaves no sign either, and 16 of 20 such members failed. That would strike plain use on most kernels.
 
-**Test.** `ensemble/old_kernel_death` is expected to fail, in both forms. It holds up the engine until the model has been reaped.
+**Test.** `ensemble/old_kernel_death` has both forms. It holds up the engine until the model has been reaped.

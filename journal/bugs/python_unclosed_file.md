@@ -22,3 +22,5 @@ The library now narrows its hold to the memory as the last step of the call. I f
 **Cost.** None.
 
 **Test.** `python/python_unclosed_file`. It failed with mpi4py 4. With version 3 it passes either way.
+
+**Since then,** [the other forms are fixed](../exit-records.md#pythons-files).

@@ -17,3 +17,5 @@ Leftovers that die while other ranks still run are not judged, since a monitor t
 **Open.** A later tester (a model) showed the other side of that rule: a step that a scheduler's `SIGTERM` cuts short while its rank still runs leaves the status at 0. The agent sees the same in both cases: its own `SIGTERM`, and later a leftover that exits with 143. `signals/term_before_rank_ends` is expected to fail.
 
 **Test.** Case `signals/term_kills_packer`, in three forms. The tester's case under Slurm also held, with both signals.
+
+**Since then,** [both open cases hold](../exit-records.md#steps-that-are-left-running).
