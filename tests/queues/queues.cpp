@@ -62,16 +62,13 @@ bool has_cue(const std::string& cue) {
   return std::filesystem::exists(option("cues", "") + "/" + cue);
 }
 
-void await_cue(const std::string& cue) {
-  while (!has_cue(cue)) sleep_for(0.005);
-}
-
 // With `cues`, each task waits for a file of its number, or one named "all".
 void work_off(MPI_Comm comm = MPI_COMM_WORLD) {
   for (MPI_Count task = take(comm); task != MPIX_TASK_NONE; task = take(comm)) {
     std::array<MPI_Count, 2> extremes{task, -task};
     CHECK_MPI(MPI_Allreduce(MPI_IN_PLACE, extremes.data(), 2, MPI_COUNT, MPI_MAX, comm));
     CHECK_EQ(extremes[0], -extremes[1]);
+    if (options.contains("syncs")) CHECK_MPI(MPIX_Checkpoint_sync(kName));
     say(comm, task);
     while (options.contains("cues") && !has_cue(std::to_string(task)) && !has_cue("all"))
       sleep_for(0.005);
@@ -298,7 +295,6 @@ CASE(leaves_early) {
   const MPI_Count task = take();
   say(MPI_COMM_WORLD, task);
   if (options.contains("saves")) protect(), save(task, 5);
-  if (options.contains("cues")) await_cue("leave");
   if (!options.contains("status")) return;
   MPI_Finalize();
   exit(static_cast<int>(number("status", 0)));
@@ -319,6 +315,7 @@ CASE(saves_each_task) {
     const MPI_Count step = saved_step(task, comm);
     printf("task %d from step %d\n", static_cast<int>(task), static_cast<int>(step));
     save(task, std::max<MPI_Count>(step, 0) + 1, comm);
+    if (options.contains("syncs")) CHECK_MPI(MPIX_Checkpoint_sync(checkpoint_of(task).c_str()));
     done(task, comm);
   }
 }
@@ -373,6 +370,29 @@ CASE(a_save_in_the_background_does_not_outlive_its_task) {
   }
   CHECK_EQ(take(), MPIX_TASK_NONE);
   CHECK_MPI(MPI_Win_free(&win));
+}
+
+// The taker of the last task clears up while the others wait. The name then serves again.
+CASE(a_dropped_queue_has_nothing_left) {
+  for (int round = 0; round < 2; ++round, barrier()) {
+    MPI_Count task = take(MPI_COMM_SELF);
+    CHECK(task >= 0);
+    barrier();
+    for (; task != MPIX_TASK_NONE; task = take(MPI_COMM_SELF)) {
+      say(MPI_COMM_SELF, task);
+      task == MPIX_TASK_LAST ? CHECK_MPI(MPIX_Checkpoint_drop(kName)) : done(task, MPI_COMM_SELF);
+    }
+  }
+}
+
+CASE(reads_results) {
+  for (MPI_Count task = 0; task < tasks(); ++task) printf("result %ld\n", result_of(task));
+}
+
+CASE(refuses_other_sizes) {
+  MPI_Count task = 0;
+  CHECK_CLASS(MPIX_Queue_take(MPI_COMM_WORLD, kName, tasks(), 4, &task), MPI_ERR_ARG);
+  CHECK_CLASS(MPIX_Queue_take(MPI_COMM_WORLD, kName, tasks() - 1, 8, &task), MPI_ERR_ARG);
 }
 
 // One thread waits in its take for the task that the other records.

@@ -62,6 +62,11 @@ def test_threads_share_a_queue(mpi):
     assert passed(mpi.run(PROGRAM, "threads_share_a_queue", "threads=1", machines=2)) == [0, 1]
 
 
+def test_a_dropped_queue_has_nothing_left(mpi):
+    result = mpi.run(PROGRAM, "a_dropped_queue_has_nothing_left", ranks=3, machines=3)
+    assert tasks_taken(result.stdout) == each_once(4) + each_once(4)
+
+
 def test_a_team_with_nothing_to_take_ends_at_once(mpi, tmp_path):
     words = ["works", "tasks=1", f"cues={tmp_path}"]
     job = mpi.start(PROGRAM, *words, ranks=2, machines=2, options=teams(1))

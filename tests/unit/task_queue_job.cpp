@@ -78,6 +78,7 @@ class Job::Process final : public Host {
       }
     }
     client_.finish();
+    step();
     job_.lasts_counted_ += has_reported_ ? 1 : 0;
   }
 
@@ -184,6 +185,7 @@ class Job::Process final : public Host {
     const Result mine{value, ~value};
     const bool was_done = job_.now_.results.contains(task);
     const bool is_first = client_.record(task, std::as_bytes(std::span(mine)), holders, true);
+    step();
     EXPECT_FALSE(was_done && is_first);
     const Word kept = check_result(task);
     EXPECT_EQ(kept == value, is_first);
@@ -206,7 +208,10 @@ class Job::Process final : public Host {
     do {
       yield();
     } while (job_.lock_holder_ != nullptr);
-    return run_steps(epoch);
+    const bool has_kept_lock = run_steps(epoch);
+    // Others go on between a survey and the look at its ranks.
+    if (epoch.size() > 1 && epoch[1].stride != 0) yield();
+    return has_kept_lock;
   }
 
   bool run_steps(const Epoch& epoch) {

@@ -44,15 +44,15 @@ void Drops::begin(protocol::queue::Task task) {
 }
 
 void Drops::advance() {
-  if (const std::optional<bool> is_synced = sync_ ? test(*sync_) : std::nullopt) {
+  if (const std::optional<wire::MirrorOutcome> outcome = sync_ ? sync_->test() : std::nullopt) {
     sync_.reset();
-    if (!*is_synced) syncing_.clear();
+    if (outcome != wire::MirrorOutcome::kDone) syncing_.clear();
     for (const protocol::queue::Task task : std::exchange(syncing_, {}))
       dropping_.emplace_back(task, request(checkpoint::Task::kDrop, checkpoint_name(queue_, task)));
   }
   if (!sync_ && !unsynced_.empty()) {
     syncing_.swap(unsynced_);
-    sync_.emplace(request(checkpoint::Task::kSync, queue_));
+    sync_.emplace(wire::MirrorTask::kSync, queue_);
   }
   dropping_.remove_if([this](auto& each) {
     const std::optional<bool> is_dropped = test(each.second);

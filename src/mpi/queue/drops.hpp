@@ -7,6 +7,7 @@
 
 #include "mpi/checkpoint/checkpoint_call.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/rma/mirror_call.hpp"
 #include "protocol/queue/layout.hpp"
 
 namespace tidelock::mpi::queue {
@@ -31,7 +32,7 @@ class Drops final : message::Task {
   const std::string queue_;
   Tasks unsynced_;
   Tasks syncing_;  // their results were safe before `sync_` began
-  std::optional<checkpoint::CheckpointCall> sync_;
+  std::optional<rma::MirrorCall> sync_;
   std::list<std::pair<protocol::queue::Task, checkpoint::CheckpointCall>> dropping_;
   Tasks dropped_;
 };

@@ -44,9 +44,10 @@ std::optional<Task> Client::take(const Taker& taker, Past past, const Layout& la
 std::optional<Task> Client::search(const Taker& taker) {
   std::vector<Task> stamped;
   for (Word round = 0;; ++round) {
+    // First, since a rank may claim a task and die just after the survey.
+    const std::optional<Word> losses = host_.losses();
     const Survey survey(host_, header_, stamped);
     header_ = survey.header();
-    const std::optional<Word> losses = host_.losses();
     const Survey::Findings findings = survey.findings_for(taker, host_);
     calm_ = {findings.free.empty() ? losses : std::nullopt, header_.releases};
     if (header_.has_last_counted != 0) return kNone;

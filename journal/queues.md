@@ -1,0 +1,73 @@
+# Queues
+
+A queue had to be library code over a mirrored window: lock, draw with an atomic, repair what a dead holder left. [The design](../docs/queue-design.md) says what was built. This says why.
+
+## No lock across a round trip
+
+The obvious queue locks, reads the table, decides, writes and unlocks. [Earlier figures](../docs/performance.md) give such an epoch 300 to 10,000 a second, and a lock, an atomic and an unlock in one packet 63,000. 1,024 first takes would need 0.1 to 3 s.
+Worse, a holder whose machine falls silent keeps every team waiting for 4 s, and a loss should cost other teams nothing. A packet that arrives whole is never a holder for any length of time.
+
+So every epoch is a list of operations that depend on no read of the same epoch. MPI has no indirect store, so an epoch cannot draw a number and also record who drew it. That makes the draw a hint, and a compare-and-swap in a second epoch the authority.
+
+| Option | Epochs for each task | Why not, or why |
+|---|--:|---|
+| Read, decide and write under one lock | 2, each held for a round trip | Slow, and a silent holder stalls everyone |
+| Draw the next ticket inside `_done` | 3 | Two ranks that take turns would get 0, 2, 1, 3 |
+| The holder puts its result with no seal, and others use overflow cells | 3 | A third area that grows, and must be folded back in a later job |
+| Draw, claim; seal, record | 4 | Chosen. A stranger's `_done` takes the same path as the holder's |
+
+The seal is there because a put is unconditional. "The first result counts" fails if a holder's put lands after a former taker has recorded the task.
+
+## Who holds a task
+
+A task is free once *all* ranks of its taker have failed, finalized or taken again, and a taker may be any communicator.
+
+| Option | What stood in the way |
+|---|---|
+| The task names its taker's first rank | It is handed out while other ranks still work on it |
+| The task names runs of ranks, as a revocation does | Too many runs are rounded up, and a bystander then holds the task for ever |
+| Lists of ranks in a heap | 138,000 attempts leave 9 MB of them, and ranks that leave one by one rewrite the list each time |
+| A seat for each rank | Chosen. Taking again overwrites the seat, so it needs no step of its own. A team's attempts share seats, so age costs nothing and "its own task first" is one read |
+
+The cost is that a survey reads 8 bytes for each rank of the job. Only a restart, a waiting team or the end of the queue causes one.
+Writing just one seat for a whole team would make that 16 times less. It was left out, since a team that splits would then free its task too early.
+
+The first plan asked the engine about ranks by a record. Engines already write the ends of worlds and the stages of teams into shared memory, so a take reads those and sends nothing.
+
+## Dropping a task's checkpoint
+
+The first form synced the queue and dropped the checkpoint inside `_done`, with the seats as the marker of a drop that was due. A disk that is busy with large saves, or hangs, would then stop every team at the end of its task.
+Now `_done` drops only from memory. The sync and the drop from disk run in the background, and a third bit for each task is the marker. That also deleted two repairs, in the survey and in a later job's opening: the taker of the last task drops whatever is still marked.
+
+## "Unfinished" at the job's end
+
+Nobody is left to read the window then, and the last team to finalize cannot know that it is.
+
+| Option | What stood in the way |
+|---|---|
+| Gossip "opened" and "finished" | The job's end can overtake the news, and a machine that joins misses it. Either fails a good job |
+| Carry hashes of names in the world's progress | It is inexact beyond some number of queues |
+| The queue's host reads the header before it reports its end | Chosen |
+
+The host alone is not enough: if it is lost just then, the job would exit with 0. The other holders may lack the last write, so they cannot judge. They hold their own ends until their copy is finished, the host has spoken, or they have become the host.
+
+## What the tests found
+
+`tests/unit/task_queue_test.cpp` puts each of six faults before each step of each epoch, with and without teams, and with takers that split, take again and record others' tasks. It then draws up to eight faults for each of many seeds. With threads as takers it took 17 to 56 s for a case on a busy host. With fibers it takes 0.1 to 0.6 s.
+
+- It found one bug, once other takers could run between a survey and the look at its ranks. The count of losses was read after the survey, so a rank that claimed a task and died in between was counted as seen. Its task then waited for the end of the queue.
+- Its other failures were all in its own checks of order, which had not allowed for the seats of a claim that fails or is cut short. Such seats keep a task from others for a moment, and can give a team a task that it was never told of.
+- Setting the bit "handed out" before the seats, to avoid the second, was wrong: a death between the two then leaves an orphan that no survey is triggered for.
+- Of 14 deliberate bugs, the first form of the test missed five. It had not checked that an undone task comes before a new one in a later job, that a task is reserved for a team's next attempt, or that a task is undone when it is handed out. One is still missed, which costs only time: a later job that does not take back the tickets drawn in vain.
+- On a running job, a thread that polled `MPIX_Queue_result` starved another's take, since a flag was their lock. They now draw numbers.
+
+## Figures
+
+`bench/task_queue.cpp`, on four cores of a busy host that all ranks and engines share. Each figure is from one run.
+
+| Takers | Machines | All first takes | Empty tasks a second |
+|---|--:|--:|--:|
+| 64 teams | 4 | 0.012 s | 23,300 |
+| 256 teams | 8 | 0.068 s | 20,100 |
+| 256 ranks, no teams | 8 | 0.039 s | 18,600 |
+| 1,024 teams | 8 | 0.300 s | 10,000 |

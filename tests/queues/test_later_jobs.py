@@ -1,0 +1,69 @@
+"""A queue in a checkpoint folder, and the jobs that go on with it."""
+
+import re
+
+import pytest
+
+from launch.support import Tool
+from queues.support import LAST, PROGRAM, UNFINISHED, await_takes, takes, tasks_taken, teams
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "saved"
+
+
+@pytest.fixture
+def run(mpi, folder):
+    def run_job(*words, options=(), machines=3, **settings):
+        options = [*options, "--checkpoint-dir", folder]
+        return mpi.run(PROGRAM, *words, options=options, machines=machines, **settings)
+
+    return run_job
+
+
+def names(mpi, folder):
+    return {each["name"] for each in Tool(mpi).json("checkpoints", folder)["checkpoints"]} - {
+        "storms"
+    }
+
+
+@pytest.mark.parametrize("options", [[], teams(2)])
+def test_a_later_job_goes_on_and_may_raise_the_tasks(mpi, run, folder, options):
+    first = run("leaves_early", "after=2", "saves=1", options=options, check=False)
+    assert first.returncode == 1 and UNFINISHED in first.stderr, first
+    assert names(mpi, folder) == {"storms/2"}
+    results = re.findall(r"result (-?\d+)", run("reads_results", ranks=1, machines=1).stdout)
+    assert results == ["1000", "1007", "-1", "-1"]
+    run("refuses_other_sizes")
+    second = run("saves_each_task", "tasks=70", options=options, machines=2).stdout
+    steps = {
+        int(task): int(step) for task, step in re.findall(r"task (\d+) from step (.+)", second)
+    }
+    assert steps == dict.fromkeys(range(2, 70), -1) | {2: 5}
+    assert names(mpi, folder) == set()
+    for _ in range(2):
+        assert tasks_taken(run("works", "tasks=70", ranks=6, options=options).stdout) == {LAST: 1}
+
+
+def test_undone_tasks_come_first_after_a_power_cut(mpi, cued, run, folder):
+    job = cued(
+        "tasks=9", "syncs=1", ranks=3, machines=3, options=teams(1, "--checkpoint-dir", folder)
+    )
+    await_takes(job, 3)
+    job.finish(1)
+    await_takes(job, 4)
+    job.kill()
+    assert [take.task for take in takes(run("works", "tasks=9").stdout)] == [0, *range(2, 9), LAST]
+
+
+def test_a_checkpoint_stays_on_disk_until_its_result_is_there(mpi, points, run, folder):
+    recorded = points.hold("queue_recorded")
+    options = ["--checkpoint-dir", folder]
+    job = mpi.start(PROGRAM, "saves_each_task", "syncs=1", ranks=1, machines=3, options=options)
+    recorded.wait()
+    assert names(mpi, folder) == {"storms/0"}
+    job.kill()
+    later = run("saves_each_task", ranks=1).stdout
+    assert "task 0 from step -1" not in later and "task 1 from step -1" in later
+    assert names(mpi, folder) == set()
