@@ -53,9 +53,6 @@ enum class Kind : std::uint32_t {
   kNoteSeries,
   kResultPiece,
   kAskResult,
-  // See canvass.hpp.
-  kCanvass,
-  kCanvassAnswer,
   // Rank to its own engine.
   kAttach,
   kExpose,

@@ -108,7 +108,6 @@ void overtake(int late, const std::function<int(MPI_File)>& call) {
   if (me < 3) CHECK_MPI(MPI_File_close(&file));
   CHECK_MPI(MPI_Win_free(&win));
   const Data found = contents("record");
-  // In a nonblocking call nothing orders rank 0's own blocks, since it holds no lock.
   CHECK(found.size() == kBytes && found[16] == 2 && found[kBytes / 2 + 16] == 2);
   CHECK_MPI(MPI_Barrier(world));
 }
@@ -221,7 +220,7 @@ CASE(the_programs_own_file_lock_keeps_no_holder_waiting) {
   MPI_Win win = new_window();
   MPI_File file = open_file("locked");
   const int fd = open("locked", O_RDWR | O_CLOEXEC);
-  if (me == 0) CHECK_EQ(lockf(fd, F_LOCK, 0), 0);
+  if (me == 0) CHECK_EQ(lockf(fd, F_LOCK, 1 << 20), 0);
   CHECK_MPI(MPI_Barrier(world));
   CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win));
   CHECK_MPI(write_alone(file, kOld));

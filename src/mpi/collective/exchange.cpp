@@ -90,7 +90,6 @@ port::Awaited Exchange::awaited() const {
 void Exchange::give_up(const Error& error) {
   sends_.clear();
   receives_.clear();
-  awaited_here_ = nullptr;
   routine_ = {};
   error_ = error;
   watch_.give_up(error);
@@ -137,9 +136,8 @@ bool Exchange::collect() {
     spare_receives.give_back(std::move(receives_.back().transfer));
     receives_.pop_back();
   }
-  if (awaited_here_ != nullptr && (*awaited_here_)()) awaited_here_ = nullptr;
   return (sends_.empty() || !awaits_sends_) && receives_.empty() && !awaits_shared_buffer_ &&
-         awaited_here_ == nullptr && !doomed_;
+         !doomed_;
 }
 
 bool Exchange::check_size(std::size_t actual, std::size_t expected) {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
-#include <functional>
 #include <memory>
 #include <optional>
 
@@ -84,11 +83,6 @@ class Exchange {
     awaits_shared_buffer_ = true;
     return round();
   }
-  // A round that also waits for something at this rank. That is looked at only as input comes.
-  Round until(const std::function<bool()>& holds) {
-    awaited_here_ = &holds;
-    return round();
-  }
 
  private:
   struct Incoming {
@@ -111,7 +105,6 @@ class Exchange {
   Watch watch_;
   SharedBuffer* shared_buffer_ = nullptr;
   bool awaits_shared_buffer_ = false;
-  const std::function<bool()>* awaited_here_ = nullptr;
   std::optional<Error> error_;
   bool doomed_ = false;  // `error_` is more than a wrong size
   bool awaits_sends_ = true;

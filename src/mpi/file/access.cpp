@@ -11,10 +11,6 @@ namespace {
 constexpr std::int64_t kWidestGap = 8 << 10;
 constexpr std::int64_t kSieveBytes = 256 << 10;
 
-Guard::Use use_of(Direction direction) {
-  return direction == Direction::kWrite ? Guard::Use::kWrite : Guard::Use::kRead;
-}
-
 void write_alone(Storage& storage, Walk& walk, Payload& payload) {
   BlockWriter writer(storage);
   std::int64_t offset = 0;  // of the bytes that wait for a block that may follow on
@@ -109,7 +105,8 @@ void Survey::add(const Survey& other) {
 Access::Access(File& file, const Operands& operands)
     : direction(operands.direction),
       storage(*file.storage),
-      need(file.need_of_locks(use_of(direction))),
+      use(direction == Direction::kWrite ? use_for_change() : Guard::Use::kRead),
+      need(file.need_of_locks()),
       view(file.view),
       payload(operands.buffer, operands.count, datatype_of(operands.type), direction,
               view->external32(), operands.shelter) {
@@ -139,13 +136,13 @@ void Access::place_at(MPI_Offset etypes) {
 }
 
 void Access::await_earlier_holders() {
-  if (need == Guard::Need::kNone) await_writers(storage, Survey::of(walk).span);
+  if (use == Guard::Use::kFencedWrite || need != Guard::Need::kNone) return;  // its guard waits
+  await_writers(storage, Survey::of(walk).span);
 }
 
 void Access::run_alone() {
   const bool writes = direction == Direction::kWrite;
-  const Guard guard(storage, takes_locks() ? Survey::of(walk).span : ByteSpan{}, use_of(direction),
-                    need);
+  const Guard guard(storage, takes_locks() ? Survey::of(walk).span : ByteSpan{}, use, need);
   if (writes && takes_locks()) refuse_if_replaced();
   run_unguarded();
 }

@@ -33,7 +33,9 @@ struct Access {
 
   MPI_Offset etypes() const;
   void place_at(MPI_Offset etypes);
-  bool takes_locks() const { return need != Guard::Need::kNone || storage.needs_locks(); }
+  bool takes_locks() const {
+    return use == Guard::Use::kFencedWrite || need != Guard::Need::kNone || storage.needs_locks();
+  }
   // Waits for an earlier holder of a window's lock, which may have stopped in its write.
   void await_earlier_holders();
   void run_alone();
@@ -42,7 +44,8 @@ struct Access {
 
   const Direction direction;
   Storage& storage;
-  Guard::Need need;
+  const Guard::Use use;
+  const Guard::Need need;
   const std::shared_ptr<const View> view;
   Payload payload;
   Walk walk;

@@ -56,12 +56,6 @@ void File::refuse_for_local_locks(const char* what) {
                              what, name));
 }
 
-Guard::Need File::need_of_locks(Guard::Use use) const {
-  if (atomic) return Guard::Need::kAlways;
-  const bool fenced = use == Guard::Use::kWrite && is_confirmed(window_hold());
-  return fenced ? Guard::Need::kIfPossible : Guard::Need::kNone;
-}
-
 void File::await_earlier_holders() {
   if (holds_window_lock()) await_writers(*storage, {0, Walk::kBeyond});
 }
@@ -73,7 +67,7 @@ std::int64_t File::size() {
 
 std::int64_t File::size_now() {
   const Guard::Use use = storage->is_readable() ? Guard::Use::kRead : Guard::Use::kWrite;
-  const Guard::Need need = need_of_locks(Guard::Use::kRead);
+  const Guard::Need need = need_of_locks();
   // On NFS any lock refreshes the size.
   const Guard guard(*storage, {0, need == Guard::Need::kNone ? 1 : Walk::kBeyond}, use, need);
   return storage->size();
@@ -89,12 +83,14 @@ void File::end_merges() {
   if (!merges_over) merges_over.emplace().start(*comm, kRecoverySeries, comm->everyone, {});
 }
 
+Guard::Use use_for_change() {
+  return is_confirmed(window_hold()) ? Guard::Use::kFencedWrite : Guard::Use::kWrite;
+}
+
 File& begin_call(MPI_File handle) {
   message::begin_call();
   port::poll();  // a program may poll the file while others wait for its nonblocking call
-  File& file = files.get(handle);
-  if (holds_window_lock()) file.storage->job_marks.refresh();
-  return file;
+  return files.get(handle);
 }
 
 ErrhandlerSlot& default_errhandler() {

@@ -28,8 +28,7 @@ struct File : std::enable_shared_from_this<File> {
   void require_writable() const;
   void require_seekable() const;
   [[noreturn]] void refuse_for_local_locks(const char* what);
-  // What atomic mode, or a window's lock that may guard the file, asks of a call that begins now.
-  Guard::Need need_of_locks(Guard::Use use) const;
+  Guard::Need need_of_locks() const { return atomic ? Guard::Need::kAlways : Guard::Need::kNone; }
   // Under a window's lock, waits for a rank that lost it while it was changing any part of the
   // file.
   void await_earlier_holders();
@@ -68,6 +67,9 @@ struct File : std::enable_shared_from_this<File> {
 
 // Never destroyed, because ending a communicator sends messages.
 inline auto& files = *new HandleTable<MPI_File, File>(MPI_FILE_NULL, MPI_ERR_FILE, "file");
+
+// For a change that begins now: fenced, if this rank has a window's lock to confirm.
+Guard::Use use_for_change();
 
 // For a call that reads or changes the file, or its size or shared pointer. A program may guard
 // those with a window's lock, so this waits for the grant.

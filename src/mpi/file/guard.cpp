@@ -7,13 +7,10 @@
 
 #include "base/clock.hpp"
 #include "base/job.hpp"
-#include "base/scramble.hpp"
 #include "mpi/file/byte_locks.hpp"
 #include "mpi/file/lock_check.hpp"
 #include "mpi/file/own_locks.hpp"
-#include "mpi/file/substitute_lock.hpp"
 #include "mpi/file/view.hpp"
-#include "mpi/message/progress.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/threads.hpp"
@@ -24,7 +21,6 @@ namespace {
 
 constexpr Time kShortestNap = 20us;
 constexpr Time kLongestNap = 50ms;
-constexpr Time kLongestBesideCalls = 200us;  // each step of a nonblocking one may wait for it
 constexpr Time kClaimAfter = 1ms;
 // A waiter that leaves free bytes alone for this long may have stopped.
 constexpr Time kLongestCourtesy = 2 * kLongestNap;
@@ -55,18 +51,6 @@ ByteSpan far_byte_of_job(std::uint64_t number) {
 // The kernel does not say who has such a lock, so a holder also locks a byte that stands for it.
 ByteSpan badge_of(Rank rank) { return far_byte_of_job(rank); }
 
-// Locked together with the bytes. So whoever finds it knows that no earlier holder has any of them.
-ByteSpan sign_of_parking(ContextId team, ByteSpan bytes) {
-  return far_byte_of_job(scramble(scramble(scramble(team) + bytes.begin) + bytes.end));
-}
-
-bool is_parked_by(ContextId team, int fd, const struct flock& lock) {
-  if (team == kNoContext) return false;
-  const ByteSpan sign = sign_of_parking(team, {lock.l_start, lock.l_start + lock.l_len});
-  const auto found = obstacle(fd, F_WRLCK, sign);
-  return is_librarys(found) && found->l_start == sign.begin;
-}
-
 // A waiter locks a small image of its bytes, past all data, to ask newcomers to let it go first.
 ByteSpan claim_on(ByteSpan bytes) {
   return {kFirstClaim + bytes.begin / 2, kFirstClaim + (bytes.end - 1) / 2 + 1};
@@ -92,9 +76,10 @@ bool is_claimed(int fd, int type, ByteSpan bytes) {
   return is_librarys(obstacle(fd, type, claim_on(bytes)));
 }
 
-bool is_badge_covered(int fd) {
+// No fenced write is under way while there is one, since that has its badge.
+std::optional<struct flock> programs_endless_lock(int fd) {
   const auto lock = obstacle(fd, F_WRLCK, badge_of(port::my_rank()));
-  return lock && is_plainly_programs(*lock);
+  return lock && is_plainly_programs(*lock) ? lock : std::nullopt;
 }
 
 // What is known of a lock that is not plainly a program's.
@@ -120,13 +105,14 @@ bool set_lock_or_throw(const Storage& storage, int type, ByteSpan bytes) {
   return false;
 }
 
-Guard::Attempt behind(const struct flock& lock) {
-  return {Guard::Outcome::kBehindProgram, lock.l_pid, lock.l_start, lock.l_len};
+Guard::Attempt behind(const struct flock& lock,
+                      Guard::Outcome outcome = Guard::Outcome::kBehindProgram) {
+  return {outcome, lock.l_pid, lock.l_start, lock.l_len};
 }
 
 // Locks all of the bytes that `need` does not leave out. If it fails, it may have locked some.
 Guard::Attempt set_lock_around(const Storage& storage, int type, ByteSpan bytes, Guard::Need need,
-                               Unnamed unnamed, ContextId passed_team) {
+                               Unnamed unnamed) {
   using enum Guard::Outcome;
   const int fd = storage.fd();
   Guard::Outcome outcome = kLocked;
@@ -136,9 +122,7 @@ Guard::Attempt set_lock_around(const Storage& storage, int type, ByteSpan bytes,
     if (part.end <= part.begin || set_lock_or_throw(storage, type, part)) continue;
     const auto lock = obstacle(fd, type, part);
     if (!lock || lock->l_type == F_UNLCK) return {kBusy};
-    if (unnamed == Unnamed::kMayBeLibrarys && is_librarys(lock) &&
-        !is_parked_by(passed_team, fd, *lock))
-      return {kBusy};
+    if (unnamed == Unnamed::kMayBeLibrarys && is_librarys(lock)) return {kBusy};
     if (need == Guard::Need::kAlways && !is_own_to_write(fd, *lock, part)) return behind(*lock);
     const ByteSpan left_out = overlap(*lock, part);
     outcome = kLockedAround;
@@ -148,42 +132,20 @@ Guard::Attempt set_lock_around(const Storage& storage, int type, ByteSpan bytes,
   return {outcome};
 }
 
-// Where every access needs its lock, none passes another process's, so that lock orders them.
-bool may_pass_programs(const Storage& storage) {
-  return storage.is_regular() && !storage.needs_locks();
-}
-
-// The program may since have let go of the lock that such a holder passed.
+// The program may since have let go of the lock that such a holder passed. Every rank looks, on any
+// file system, since the ranks of a file server see another kind than its clients do.
 bool is_written_unlocked(const Storage& storage) {
-  return may_pass_programs(storage) && (is_librarys(obstacle(storage.fd(), F_RDLCK, kLeftOut)) ||
-                                        SubstituteLock(storage).is_taken());
-}
-
-// A reader has only to wait for it, so it only looks if it cannot make one.
-bool take_substitute(Storage& storage, int type) try {
-  const auto substitute = std::make_shared<SubstituteLock>(storage);
-  storage.substitute = substitute;
-  return substitute->try_take(badge_of(port::my_rank()));
-} catch (const Error& error) {
-  storage.substitute.reset();
-  if (type == F_RDLCK) return !SubstituteLock(storage).is_taken();
-  storage.throw_aloud(Error(MPI_ERR_FILE_IN_USE,
-                            "a program has locked {} to its end, and nothing can be locked in its "
-                            "place: {}",
-                            storage.path(), error.message()));
+  return storage.is_regular() && is_librarys(obstacle(storage.fd(), F_RDLCK, kLeftOut));
 }
 
 // With `storage.locking`.
 void unlock_all(Storage& storage) {
   set_lock(storage.fd(), F_UNLCK, {0, kFirstClaim});  // a claim may be another thread's
-  storage.substitute.reset();
   storage.holder = nullptr;
 }
 
 std::optional<Rank> stopped_holder(const Storage& storage, Patience patience) {
-  SubstituteLock substitute(storage);
-  const bool is_taken = may_pass_programs(storage) && substitute.is_taken();
-  const int fd = is_taken ? substitute.storage()->fd() : storage.fd();
+  const int fd = storage.fd();
   const port::Entry entry;
   port::poll();
   std::optional<Rank> found;
@@ -192,6 +154,21 @@ std::optional<Rank> stopped_holder(const Storage& storage, Patience patience) {
       found = rank;
   });
   return found;
+}
+
+// The file's, unless a window's lock with a handler bounds it.
+Patience patience_at(const Storage& storage) {
+  return holds_lock_with_handler() ? Patience::kBounded : storage.patience();
+}
+
+[[noreturn]] void refuse_beside_program(Storage& storage, Guard::Outcome outcome) {
+  if (outcome == Guard::Outcome::kBehindProgram) {
+    storage.throw_aloud(Error(MPI_ERR_FILE_IN_USE, "a program keeps a lock on {}", storage.path()));
+  }
+  storage.throw_aloud(Error(MPI_ERR_FILE_IN_USE,
+                            "a window's lock cannot guard a file that a program has locked to its "
+                            "end; lock a range or another file in place of {}",
+                            storage.path()));
 }
 
 void refuse_stopped_holder(const Storage& storage) {
@@ -208,36 +185,28 @@ void refuse_stopped_holder(const Storage& storage) {
 Time nap(Time waited) {
   const Time length = std::clamp(waited / 16, kShortestNap, kLongestNap);
   const port::Absence absence;  // the holder may be a thread that needs the library
-  const Time end = read_clock() + length;
-  for (Time left = length; left > 0s; left = end - read_clock()) {
-    if (waited >= kClaimAfter) {
-      const port::Entry entry;  // the holder may be in a nonblocking call that needs this rank
-      port::poll();
-      if (message::has_calling_tasks()) left = std::min(left, kLongestBesideCalls);
-    }
-    std::this_thread::sleep_for(left);
+  if (waited >= kClaimAfter) {
+    const port::Entry entry;  // or a collective call that needs this rank
+    port::poll();
   }
+  std::this_thread::sleep_for(length);
   return length;
 }
 
 }  // namespace
 
-Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need, std::defer_lock_t /*later*/,
-             ContextId team)
+Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need, std::defer_lock_t /*later*/)
     : storage_(storage),
       bytes_(bytes),
       type_(use == Use::kRead ? F_RDLCK : F_WRLCK),
-      need_(storage.needs_locks() ? Need::kAlways : need),
-      team_(need_ == Need::kIfPossible && may_pass_programs(storage) ? team : kNoContext),
+      is_fenced_(use == Use::kFencedWrite),
+      need_(storage.needs_locks() ? Need::kAlways
+                                  : std::max(need, is_fenced_ ? Need::kIfPossible : Need::kNone)),
       among_threads_(storage.locking, std::defer_lock) {}
 
-Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need, ContextId team)
-    : Guard(storage, bytes, use, need, std::defer_lock, team) {
-  if (step(true)) return;
-  const Waiter waiter(storage_);
-  do {
-    count_wait(nap(waited_));
-  } while (!step(true));
+Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need)
+    : Guard(storage, bytes, use, need, std::defer_lock) {
+  while (!step(true)) count_wait(nap(waited_));
 }
 
 Guard::~Guard() {
@@ -252,9 +221,7 @@ bool Guard::try_and_park() {
   }
   if (!step(false)) return false;
   is_parked_ = among_threads_.owns_lock();
-  if (!is_parked_) return true;
-  if (team_ != kNoContext) set_lock(storage_.fd(), type_, sign_of_parking(team_, bytes_));
-  among_threads_.unlock();
+  if (is_parked_) among_threads_.unlock();
   return true;
 }
 
@@ -297,9 +264,7 @@ bool Guard::step(bool may_block) {
   }
   if (need_ == Need::kNone) return true;
   const bool overdue = waited_ >= timing::kPauseLimit;
-  const ContextId passed_team = may_block ? team_ : kNoContext;  // its claims may be idle too
-  if (!overdue && unused_ < kLongestCourtesy && passed_team == kNoContext &&
-      is_claimed(fd, type_, bytes_)) {
+  if (!overdue && unused_ < kLongestCourtesy && is_claimed(fd, type_, bytes_)) {
     const bool stuck = waited_ >= kClaimAfter && stopped_holder(storage_, Patience::kBounded);
     yields_in_vain_ = stuck || !conflicts(fd, F_WRLCK, bytes_);
     note_obstacle({});
@@ -312,67 +277,46 @@ bool Guard::step(bool may_block) {
   }
   if (storage_.holder != nullptr) unlock_all(storage_);
   storage_.holder = this;
-  const Attempt attempt = try_lock(passed_team);
+  const Attempt attempt = try_lock();
   if (attempt.has_lock()) {
     drop_claim();
     return true;
   }
   release();
   note_obstacle(attempt);
-  if (attempt.outcome != Outcome::kBehindProgram) {
+  if (attempt.outcome == Outcome::kBusy) {
     if (overdue) refuse_stopped_holder(storage_);
   } else if (waited_ - same_since_ >= timing::kPauseLimit) {
-    storage_.throw_aloud(
-        Error(MPI_ERR_FILE_IN_USE, "a program keeps a lock on {}", storage_.path()));
+    refuse_beside_program(storage_, attempt.outcome);
   }
   if (waited_ >= kClaimAfter) has_claim_ |= set_lock(fd, type_, claim_on(bytes_));
   return false;
 }
 
-Guard::Attempt Guard::try_lock(ContextId passed_team) {
+Guard::Attempt Guard::try_lock() {
   const int fd = storage_.fd();
   const auto lock = [&](Unnamed unnamed) {
-    return set_lock_around(storage_, type_, bytes_, need_, unnamed, passed_team);
+    return set_lock_around(storage_, type_, bytes_, need_, unnamed);
   };
   const bool has_waited = waited_ >= kClaimAfter;
-  if (!set_lock_or_throw(storage_, type_, badge_of(port::my_rank())) ||
-      (has_waited && is_badge_covered(fd))) {
-    if (!use_of_substitute_ && !storage_.is_local())
-      use_of_substitute_ = storage_.job_marks.begin_use();
-    // No writer has a badge then, and one that takes it later finds the substitute taken.
-    const bool is_alone = is_badge_covered(fd) &&
-                          (!may_pass_programs(storage_) || take_substitute(storage_, type_)) &&
-                          is_badge_covered(fd);
-    return is_alone ? lock(Unnamed::kIsPrograms) : Attempt{};
+  const bool has_badge = set_lock_or_throw(storage_, type_, badge_of(port::my_rank()));
+  if (const auto endless = !has_badge || has_waited ? programs_endless_lock(fd) : std::nullopt) {
+    return is_fenced_ ? behind(*endless, Outcome::kBehindEndlessLock) : lock(Unnamed::kIsPrograms);
   }
+  if (!has_badge) return {};
   Attempt attempt = lock(Unnamed::kMayBeLibrarys);
   if (attempt.outcome == Outcome::kBusy && has_waited && take_all_badges(fd, type_)) {
     attempt = lock(Unnamed::kIsPrograms);
     keep_own_badge(fd);
   }
-  const bool leaves_out = attempt.outcome == Outcome::kLockedAround && may_pass_programs(storage_);
+  const bool leaves_out = attempt.outcome == Outcome::kLockedAround && storage_.is_regular();
   if (leaves_out && !set_lock_or_throw(storage_, type_, kLeftOut)) return {};
   return attempt.has_lock() && is_written_unlocked(storage_) ? Attempt{} : attempt;
 }
 
-Patience patience_at(const Storage& storage) {
-  return holds_lock_with_handler() ? Patience::kBounded : storage.patience();
-}
-
-bool is_silent(Rank rank, Patience patience) {
-  return port::cut_off(rank) || (patience == Patience::kBounded && port::silent(rank));
-}
-
 bool is_stopped(Rank rank, Patience patience) {
-  return port::failed(rank) || is_silent(rank, patience) ||
-         (patience == Patience::kBounded && port::paused(rank));
-}
-
-void await_readers(const Storage& storage, ByteSpan bytes) {
-  for (Time waited{};; waited += nap(waited)) {
-    if (!is_librarys(obstacle(storage.fd(), F_WRLCK, bytes))) return;
-    if (waited >= timing::kPauseLimit) refuse_stopped_holder(storage);
-  }
+  return port::failed(rank) || port::cut_off(rank) ||
+         (patience == Patience::kBounded && (port::silent(rank) || port::paused(rank)));
 }
 
 void await_writers(Storage& storage, ByteSpan bytes) {

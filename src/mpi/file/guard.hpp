@@ -11,12 +11,20 @@ namespace tidelock::mpi::file {
 // stopped, so its waiters throw MPIX_ERR_UNREACHABLE. It must not wait while input is handled.
 class Guard {
  public:
-  enum class Use : std::uint8_t { kRead, kWrite };
-  // In rising order. kIfPossible does without on a file system that has no locks, and leaves out
-  // bytes that a program has locked. kAlways leaves out only those that this process has, to write,
-  // and throws MPI_ERR_FILE_IN_USE if a program keeps any others.
+  // A fenced write is one that a window's lock may guard. Later holders must be able to wait for
+  // it, so it throws MPI_ERR_FILE_IN_USE if a program keeps a lock that runs to the file's end.
+  enum class Use : std::uint8_t { kRead, kWrite, kFencedWrite };
+  // In rising order. kIfPossible, the least for a fenced write, does without on a file system that
+  // has no locks, and leaves out bytes that a program has locked. kAlways leaves out only those
+  // that this process has, to write, and throws MPI_ERR_FILE_IN_USE if a program keeps any others.
   enum class Need : std::uint8_t { kNone, kIfPossible, kAlways };
-  enum class Outcome : std::uint8_t { kLocked, kLockedAround, kBusy, kBehindProgram };
+  enum class Outcome : std::uint8_t {
+    kLocked,
+    kLockedAround,
+    kBusy,
+    kBehindProgram,
+    kBehindEndlessLock
+  };
   struct Attempt {
     bool operator==(const Attempt&) const = default;
     bool has_lock() const { return outcome <= Outcome::kLockedAround; }
@@ -28,16 +36,13 @@ class Guard {
     std::int64_t length = 0;
   };
 
-  // Those of one `team` work for the collective calls of one communicator. If it can, a guard that
-  // waits leaves out what its team has parked, since that rank may have left the library.
-  Guard(Storage& storage, ByteSpan bytes, Use use, Need need, ContextId team = kNoContext);
+  Guard(Storage& storage, ByteSpan bytes, Use use, Need need);
   ~Guard();
   Guard(const Guard&) = delete;
   Guard& operator=(const Guard&) = delete;
 
   // For a collective routine, which must not wait, and may go on in another call or thread.
-  Guard(Storage& storage, ByteSpan bytes, Use use, Need need, std::defer_lock_t later,
-        ContextId team = kNoContext);
+  Guard(Storage& storage, ByteSpan bytes, Use use, Need need, std::defer_lock_t later);
   // Any other guard on the same Storage takes a parked lock away. Many tries throw as a wait would.
   bool try_and_park();
   // Returns whether it still had the parked lock, which it then keeps.
@@ -46,7 +51,7 @@ class Guard {
 
  private:
   bool step(bool may_block);
-  Attempt try_lock(ContextId passed_team);
+  Attempt try_lock();
   void count_wait(Time length);
   void note_obstacle(Attempt attempt);
   void drop_claim();
@@ -54,11 +59,10 @@ class Guard {
   Storage& storage_;
   ByteSpan bytes_;
   int type_;
+  bool is_fenced_;
   Need need_;
-  ContextId team_;
   std::unique_lock<std::mutex> among_threads_;
   bool is_parked_ = false;
-  std::shared_ptr<const void> use_of_substitute_;
 
   Time waited_{};
   Time unused_{};  // of that, for a claim on bytes that were free
@@ -69,24 +73,9 @@ class Guard {
   std::optional<Time> tried_at_;
 };
 
-// Marks a wait whose every try takes this rank's parked lock away. See write_turns.hpp.
-struct Waiter {
-  explicit Waiter(Storage& at) : storage(at) { ++storage.waiters; }
-  ~Waiter() { --storage.waiters; }
-  Waiter(const Waiter&) = delete;
-  Waiter& operator=(const Waiter&) = delete;
-
-  Storage& storage;
-};
-
 // Waits, as a guard would, for one that writes any of the bytes, and keeps no later one waiting.
 void await_writers(Storage& storage, ByteSpan bytes);
-// Waits until nobody has a lock of any kind on the bytes, and takes none.
-void await_readers(const Storage& storage, ByteSpan bytes);
-// The file's, unless a window's lock with a handler bounds it.
-Patience patience_at(const Storage& storage);
-// Whether a wait with that patience gives up the rank's machine, and the rank.
-bool is_silent(Rank rank, Patience patience);
+// Whether a wait with that patience gives up the rank.
 bool is_stopped(Rank rank, Patience patience);
 // Whether anything else, such as the program, has a lock on the file.
 bool is_locked(const Storage& storage);

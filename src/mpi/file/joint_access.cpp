@@ -1,13 +1,10 @@
 #include "mpi/file/joint_access.hpp"
 
-#include <mpi-ext.h>
-
 #include <thread>
 
 #include "mpi/file/merge.hpp"
-#include "mpi/file/others_locks.hpp"
 #include "mpi/file/share.hpp"
-#include "mpi/file/turns.hpp"
+#include "mpi/port/threads.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
@@ -31,10 +28,11 @@ struct CommonFacts {
     least = std::min(least, lower.least);
     most = std::max(most, lower.most);
     locks_late |= lower.locks_late;
+    has_written |= lower.has_written;
   }
 
   // Nothing says which rank's lock on a window guards which bytes, so each guards all.
-  bool needs_turns() const { return writers > 0 && (is_confirmed(most) || locks_late); }
+  bool needs_turns() const { return writers > 0 && is_confirmed(most); }
   // Whether a rank may have come before the grant of a lock that it relies on. One that has a lock
   // may rely on another's too. Turns, if there are any, make it wait.
   bool has_guests(int ranks) const {
@@ -52,6 +50,7 @@ struct CommonFacts {
   Hold least;
   Hold most;
   bool locks_late = false;
+  bool has_written = false;
   bool unmerged = false;
   bool refused = false;
   int writers = 0;
@@ -67,19 +66,17 @@ struct Anyone {
 // A failed exchange destroys its routine, even while the program is in some other call.
 struct EarlyExit {
   ~EarlyExit() {
-    is_due = false;
     if (early) file.end_merges();
   }
 
   File& file;
-  bool& is_due;
   bool early = true;
 };
 
 }  // namespace
 
 JointAccess::JointAccess(File& file, const Operands& operands)
-    : file_(file.shared_from_this()), first_error_(*file.comm), unlock_error_(*file.comm) {
+    : file_(file.shared_from_this()), first_error_(*file.comm) {
   first_error_.attempt([&] {
     // If one rank has been replaced, none is to write.
     if (operands.direction == Direction::kWrite) refuse_if_replaced();
@@ -112,11 +109,10 @@ void JointAccess::await_earlier_holders() {
   if (uncut_) end_with_file();
 }
 
-// A nonblocking read may not wait, so its ranks meet until each has found its bytes free.
+// A nonblocking call may not wait, so its ranks meet until each has found its bytes free.
 Routine JointAccess::once_free(Exchange& exchange, std::function<void()> action) {
-  Guard guard(access_->storage, Survey::of(uncut_.value_or(access_->walk)).span, Guard::Use::kRead,
+  Guard guard(access_->storage, Survey::of(uncut_.value_or(access_->walk)).span, access_->use,
               std::max(access_->need, Guard::Need::kIfPossible), std::defer_lock);
-  std::optional<Waiter> waiter;
   for (bool is_free = false;; std::this_thread::sleep_for(200us)) {
     first_error_.attempt([&] {
       if (is_free || !guard.try_and_park() || !guard.resume()) return;
@@ -125,58 +121,34 @@ Routine JointAccess::once_free(Exchange& exchange, std::function<void()> action)
     });
     guard.release();
     Anyone anyone{!is_free && first_error_.good()};
-    waiter.reset();
-    if (anyone.waits) waiter.emplace(access_->storage);
     co_await share(exchange, anyone);
     if (!anyone.waits) break;
   }
 }
 
-// Any rank may rely on another rank's lock on a window, and so waits to hear.
-void JointAccess::forbid_waiting(bool is_tied) {
+void JointAccess::begin_nonblocking() {
   may_wait_ = false;
-  locks_late_ = access_ && (is_tied || access_->takes_locks());
-}
-
-void JointAccess::finish_before_unlock() {
-  if (!is_unwritten()) return;
-  unlock_error_.attempt([&] {
-    while (const std::optional<Rank> stopped = write_out_of_turn()) {
-      port::wait_until([&] {
-        if (is_unwritten() && is_stopped(*stopped, patience_at(access_->storage))) {
-          throw Error(MPIX_ERR_UNREACHABLE,
-                      "world rank {} may have lost a lock that guards {}, and does not answer",
-                      *stopped, file_->name);
-        }
-        return !is_unwritten() || !is_stopped(*stopped, Patience::kBounded);
-      });
-    }
+  locks_late_ = access_ && access_->takes_locks();
+  first_error_.attempt([&] {
+    has_written_ = access_->direction == Direction::kWrite && holds_guarding_lock();
+    if (!has_written_) return;
+    const port::Absence absence;
+    access_->run_alone();
   });
-  is_due_ = false;
 }
 
-// The turns go on during these waits, and may end the call.
-std::optional<Rank> JointAccess::write_out_of_turn() {
-  if (!is_unwritten()) return std::nullopt;
-  const Guard guard(access_->storage, Survey::of(access_->walk).span, Guard::Use::kWrite,
-                    std::max(access_->need, Guard::Need::kIfPossible), file_->comm->context);
-  refuse_if_replaced();
-  const Group& group = *file_->comm->group;
-  OthersLocks others(group);
-  for (const Time began = read_clock(); is_unwritten() && !others.test(); port::wait()) {
-    if (others.stopped() && must_let_go(group, began)) return others.stopped();
-  }
-  if (is_unwritten()) write_part();
-  return std::nullopt;
-}
-
-void JointAccess::write_part() {
-  if (std::exchange(is_due_, false)) access_->run_unguarded();
+// This rank may rely on another's lock, which may be gone by now.
+void JointAccess::refuse_unguarded_part() {
+  if (has_written_ || access_->walk.done()) return;
+  access_->storage.throw_aloud(
+      Error(MPI_ERR_UNSUPPORTED_OPERATION,
+            "another rank's lock on a window cannot guard this rank's part of a nonblocking "
+            "collective write; use the blocking call for {}",
+            file_->name));
 }
 
 Routine JointAccess::run(Exchange& exchange) {
-  is_due_ = true;
-  EarlyExit departure{*file_, is_due_};
+  EarlyExit departure{*file_};
   Routine routine = transfer(exchange);
   co_await routine;
   departure.early = false;
@@ -189,6 +161,7 @@ Routine JointAccess::transfer(Exchange& exchange) {
                     .least = hold_,
                     .most = hold_,
                     .locks_late = locks_late_,
+                    .has_written = has_written_,
                     .unmerged = unmerged_ || locks_late_};
     if (first_error_.good()) {
       own.survey = Survey::of(access_->walk);
@@ -216,19 +189,24 @@ Routine JointAccess::transfer(Exchange& exchange) {
     all.refused = !first_error_.good();
     co_await share(exchange, all);
   }
-  WriteTurns turns(exchange, *access_, first_error_, unlock_error_, hold_, all.most, may_wait_);
+  WriteTurns turns(exchange, *access_, first_error_, is_confirmed(hold_));
   if (!all.refused && all.writers % ranks != 0) {
     first_error_.note(Error(MPI_ERR_NOT_SAME, "some ranks read while others write"));
+  } else if (!all.refused && all.has_written) {
+    first_error_.attempt([&] { refuse_unguarded_part(); });
   } else if (!all.refused && all.favours_merging(ranks)) {
     Merge merge(exchange, *file_, *access_, all.hints, all.survey.span, first_error_);
     entrusted_ = all.writers > 0;
     co_await merge.run(all.needs_turns() ? &turns : nullptr);
   } else if (!all.refused && all.needs_turns()) {
-    Routine part = turns.run(Survey::of(access_->walk).span, [&] { write_part(); });
+    Routine part = turns.run(Survey::of(access_->walk).span, [&] { access_->run_unguarded(); });
     co_await part;
   } else if (!all.refused) {
     if (all.locks_late) {
-      Routine part = once_free(exchange, [&] { access_->run_unguarded(); });
+      Routine part = once_free(exchange, [&] {
+        if (all.writers > 0) refuse_if_known_replaced();
+        access_->run_unguarded();
+      });
       co_await part;
     } else {
       first_error_.attempt([&] { access_->run_alone(); });
@@ -236,8 +214,6 @@ Routine JointAccess::transfer(Exchange& exchange) {
     // No reader's result depends on another's, but a holder must not unlock before all have read.
     if (all.writers == 0 && all.most == Hold::kNone) co_return;
   }
-  is_due_ = false;
-  first_error_.add(unlock_error_);
   co_await share(exchange, first_error_);
   // A rank that failed before this point waits for everybody's end_merges(), so none may succeed.
   if (std::exchange(entrusted_, false)) co_await share(exchange, first_error_);

@@ -8,7 +8,7 @@
 
 namespace tidelock::mpi::file {
 
-class JointAccess final : public rma::LockedWork {
+class JointAccess {
  public:
   // A rank whose arguments are bad still takes part, so that all get its error.
   JointAccess(File& file, const Operands& operands);
@@ -16,12 +16,9 @@ class JointAccess final : public rma::LockedWork {
   MPI_Offset etypes() const { return access_ ? access_->etypes() : -1; }  // negative if refused
   // `find` gives the offset, and may throw.
   void place(const std::function<MPI_Offset()>& find);
-  // For a nonblocking call, whose later steps may run while input is handled. One that is tied
-  // to a lock takes turns, so that the unlock can take its part away.
-  void forbid_waiting(bool is_tied);
-  // An unlock may not wait for the other ranks' calls, since they may need that lock to get there.
-  // So it writes this rank's part, if that has not had its turn.
-  void finish_before_unlock() override;
+  // For a nonblocking call, whose later steps may run while input is handled, or after an unlock.
+  // So a rank that holds a window's lock writes its part now, as an independent call would.
+  void begin_nonblocking();
 
   collective::Routine run(collective::Exchange& exchange);
   // If that has failed: whether no live rank can still write this one's bytes.
@@ -31,25 +28,21 @@ class JointAccess final : public rma::LockedWork {
 
  private:
   void end_with_file();
-  bool is_unwritten() const { return is_due_ && first_error_.good(); }
-  // Returns a rank that has stopped, if it has let go of the file's lock on that account.
-  std::optional<Rank> write_out_of_turn();
-  void write_part();
+  void refuse_unguarded_part();
   void await_earlier_holders();
   collective::Routine once_free(collective::Exchange& exchange, std::function<void()> action);
   collective::Routine transfer(collective::Exchange& exchange);
 
   std::shared_ptr<File> file_;
   FirstError first_error_;
-  FirstError unlock_error_;  // kept apart, since all ranks must leave the turns together
   std::optional<Access> access_;
   Hold hold_ = window_hold();
   std::optional<Walk> uncut_;  // before it was ended with the file
   bool may_wait_ = true;
-  bool locks_late_ = false;  // its part needs a file lock, for which it cannot wait
-  bool is_due_ = false;      // its part is yet to be written, and still may be
-  bool unmerged_ = false;    // no other rank can do its part
-  bool entrusted_ = false;   // mergers may have bytes of this rank's to write
+  bool locks_late_ = false;   // its part needs a file lock, for which it cannot wait
+  bool has_written_ = false;  // at once, under a window's lock
+  bool unmerged_ = false;     // no other rank can do its part
+  bool entrusted_ = false;    // mergers may have bytes of this rank's to write
 };
 
 }  // namespace tidelock::mpi::file

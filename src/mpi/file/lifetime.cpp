@@ -16,7 +16,6 @@
 #include "mpi/file/guard.hpp"
 #include "mpi/file/lock_check.hpp"
 #include "mpi/file/names.hpp"
-#include "mpi/file/others_locks.hpp"
 #include "mpi/file/revoked_close.hpp"
 #include "mpi/file/turns.hpp"
 #include "mpi/message/progress.hpp"
@@ -72,11 +71,6 @@ std::vector<int> order_mergers(const Group& group) {
 
 Patience patience_of(const Comm& comm) {
   return ends_job(comm.errhandler) ? Patience::kEndless : Patience::kBounded;
-}
-
-// NFS remembers that a name was missing, until its folder is opened.
-void refresh_folder_of(const std::filesystem::path& path) {
-  const Fd folder(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
 }
 
 // What rank 0 tells the others, once it has opened the file.
@@ -164,7 +158,6 @@ void open_everywhere(File& file, MPI_Info info) {
     file.hints.adopt(info_of(info));
     file.storage.emplace(path_of(file.name), flags_of(file.mode) & mask,
                          permissions_in(info_of(info)), patience_of(comm));
-    file.storage->job_marks.refresh();
     if (comm.size() == 1) return;
     file.shared_pointer.open(*file.storage, first.token, comm.rank() == 0 ? O_CREAT : 0,
                              comm.size());
@@ -335,20 +328,20 @@ void change_size(MPI_File handle, MPI_Offset size, void (Storage::*change)(std::
   file.drain();
   require_same(comm, size, "sizes");
   if (size < 0) throw Error(MPI_ERR_ARG, "size {} is negative", size);
-  const Guard::Need need =
-      collective::allreduce_value(comm, file.need_of_locks(Guard::Use::kWrite), std::ranges::max);
+  const Guard::Use use = collective::allreduce_value(comm, use_for_change(), std::ranges::max);
+  const Guard::Need need = file.need_of_locks();
+  const bool takes_lock = use == Guard::Use::kFencedWrite || need != Guard::Need::kNone;
   together(comm, [&] {
     file.require_writable();
     file.require_seekable();
-    if (need == Guard::Need::kNone) file.await_earlier_holders();
+    if (!takes_lock) file.await_earlier_holders();
   });
   const auto apply = [&] {
     if (comm.rank() == 0) (*file.storage.*change)(size);
   };
-  if (need == Guard::Need::kNone) return together(comm, apply);
+  if (!takes_lock) return together(comm, apply);
   const auto lock = [&] {
-    return std::make_shared<Guard>(*file.storage, ByteSpan{0, Walk::kBeyond}, Guard::Use::kWrite,
-                                   need);
+    return std::make_shared<Guard>(*file.storage, ByteSpan{0, Walk::kBeyond}, use, need);
   };
   change_in_turns(comm, comm.rank() == 0, lock, apply);
 }
@@ -365,7 +358,6 @@ void File_open(MPI_Comm comm, const char* filename, int amode, MPI_Info info, MP
   *fh = MPI_FILE_NULL;
   const auto file = std::make_shared<File>();
   message::begin_call();
-  answer_for_own_locks();
   const ContextId parent = intracomm_of(comm).context;
   file->comm = duplicate(intracomm_of(comm));
   file->revocation.emplace(parent, file->comm->context);

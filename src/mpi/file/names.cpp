@@ -7,9 +7,9 @@
 #include <filesystem>
 #include <list>
 
+#include "base/fd.hpp"
 #include "mpi/file/guard.hpp"
 #include "mpi/file/lock_check.hpp"
-#include "mpi/file/substitute_lock.hpp"
 #include "mpi/file/view.hpp"
 
 namespace tidelock::mpi::file {
@@ -19,10 +19,19 @@ namespace fs = std::filesystem;
 
 constexpr ByteSpan kLastByte{Walk::kBeyond - 1, Walk::kBeyond};
 
-// A file that is there only to be locked. Its holder deletes it before letting go.
+// A hidden file stands for the name, whether or not a file has it. A lock on the folder would keep
+// to one machine on a network file system, and a rank on its server cannot tell that it is on one.
+// The holder deletes the file before letting go.
 class HiddenLock {
  public:
-  HiddenLock(std::string path, Patience patience) : path_(std::move(path)), patience_(patience) {}
+  HiddenLock(const std::string& path, Patience patience) : patience_(patience) {
+    std::error_code error;
+    fs::path real = fs::weakly_canonical(path, error);
+    if (error) real = path;
+    const auto hash = std::hash<std::string>()(real.filename()) % Walk::kBeyond;
+    path_ = real.parent_path() / formatted(".lock-name-{:x}", hash);
+    refresh_folder_of(path_);
+  }
   ~HiddenLock() {
     if (guard_) unlink(path_.c_str());
   }
@@ -73,46 +82,6 @@ class HiddenLock {
   std::optional<Guard> guard_;
 };
 
-// A byte of the folder stands for the name, whether or not a file has it. A folder can be locked
-// only to read. A network file system may keep that lock to one machine, so it gets a HiddenLock.
-class FolderLock {
- public:
-  FolderLock(const std::string& path, Patience patience) {
-    std::error_code error;
-    const fs::path real = fs::weakly_canonical(path, error);
-    const auto offset = std::hash<std::string>()(real.filename()) % Walk::kBeyond;
-    byte_ = {static_cast<std::int64_t>(offset), static_cast<std::int64_t>(offset + 1)};
-    try {
-      open_nearest(folder_, (error ? fs::path(path) : real).parent_path(), patience);
-    } catch (const Error& cause) {
-      failure_ =
-          Error(cause.error_class(), "no folder above {} can be locked: {}", path, cause.message());
-    }
-    if (!folder_ || error || is_on_own_disk(folder_->fd())) return;
-    hidden_.emplace(real.parent_path() / formatted(".lock-name-{:x}", offset), patience);
-    folder_.reset();  // opening it has made NFS forget which names it lacked
-  }
-
-  void await() {
-    if (hidden_) hidden_->await();
-    if (folder_) await_readers(*folder_, byte_);
-  }
-  // Returns the error if it has locked nothing, for want of space.
-  std::optional<Error> take() {
-    if (failure_) throw Error(*failure_);
-    if (hidden_) return hidden_->take();
-    guard_.emplace(*folder_, byte_, Guard::Use::kRead, Guard::Need::kIfPossible);
-    return std::nullopt;
-  }
-
- private:
-  ByteSpan byte_{};
-  std::optional<Storage> folder_;
-  std::optional<HiddenLock> hidden_;
-  std::optional<Error> failure_;
-  std::optional<Guard> guard_;
-};
-
 auto& idle_probes = *new std::list<Storage>;
 
 // A second descriptor, if the file is a regular one that this rank may open so.
@@ -145,22 +114,22 @@ void require_name(const std::string& path) {
   if (lstat(path.c_str(), &name) != 0) throw_errno("delete", path);
 }
 
-// Locks the name in its folder, and the last byte that the file could have, which other machines
-// see too. On a full disk that byte must do, if later holders can open the file to look at it.
+// Locks the name, and the last byte that the file could have, which its other names lead to.
+// On a full disk that byte must do, if later holders can open the file to look at it.
 class NameLock {
  public:
-  NameLock(const std::string& path, Patience patience) : folder_(path, patience) {
-    folder_.await();
+  NameLock(const std::string& path, Patience patience) : name_(path, patience) {
+    name_.await();
     require_name(path);
     // The name may have gone, or gone to a new file, during the wait.
     do {
       guard_.reset();
       if (Storage* file = probe_.emplace(path, O_WRONLY, patience).get()) {
-        guard_.emplace(*file, kLastByte, Guard::Use::kWrite, Guard::Need::kIfPossible);
+        guard_.emplace(*file, kLastByte, Guard::Use::kFencedWrite, Guard::Need::kIfPossible);
         require_name(path);
       }
     } while (guard_ && !probe_->get()->has_its_name());
-    const std::optional<Error> shortage = folder_.take();
+    const std::optional<Error> shortage = name_.take();
     if (shortage && !(guard_ && probe_->get()->is_readable())) {
       throw Error(shortage->error_class(), "{} cannot be changed under a window's lock: {}", path,
                   shortage->message());
@@ -168,22 +137,26 @@ class NameLock {
   }
 
  private:
-  FolderLock folder_;
+  HiddenLock name_;
   std::optional<Probe> probe_;
   std::optional<Guard> guard_;
 };
 
 }  // namespace
 
+void refresh_folder_of(const std::string& path) {
+  const Fd folder(open(fs::path(path).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
 void await_name(const std::string& path, Patience patience) {
   if (!holds_window_lock()) return;
-  FolderLock(path, patience).await();
+  HiddenLock(path, patience).await();
   Probe probe(path, O_RDONLY, patience);
   if (Storage* file = probe.get()) await_writers(*file, kLastByte);
 }
 
 Held lock_for_creation(const std::string& path, Patience patience) {
-  const auto lock = std::make_shared<FolderLock>(path, patience);
+  const auto lock = std::make_shared<HiddenLock>(path, patience);
   const std::optional<Error> shortage = lock->take();
   if (!shortage) return lock;
   if (!Identity::of(path)) throw Error(*shortage);

@@ -9,6 +9,9 @@
 
 namespace tidelock::mpi::file {
 
+// NFS remembers that a name was missing, until its folder is opened.
+void refresh_folder_of(const std::string& path);
+
 // Comes before an open. Waits for an earlier holder that has begun to create or delete the file.
 void await_name(const std::string& path, Patience patience);
 // Keeps later holders' await_name() waiting.

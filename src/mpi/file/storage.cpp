@@ -8,7 +8,6 @@
 
 #include <cstdio>
 #include <cstring>
-#include <filesystem>
 
 namespace tidelock::mpi::file {
 namespace {
@@ -62,11 +61,6 @@ bool is_unshared(const struct statfs& system) {
 
 }  // namespace
 
-bool is_on_own_disk(int fd) {
-  struct statfs system {};
-  return fstatfs(fd, &system) == 0 && is_unshared(system);
-}
-
 std::optional<Identity> Identity::of(const std::string& path) {
   return identify(AT_FDCWD, path.c_str(), 0);
 }
@@ -90,7 +84,6 @@ Storage::Storage(std::string path, int flags, int permissions, Patience patience
   // Even to write through a mapping, one must be allowed to read.
   if ((flags & O_ACCMODE) == O_WRONLY) readable_ = open_with((flags & ~O_ACCMODE) | O_RDWR) >= 0;
   if (fd() < 0) insist("open", [&] { return open_with(flags); });
-  if ((flags & O_DIRECTORY) != 0) return;
   struct stat file {};
   struct statfs system {};
   insist("examine", [&] { return fstat(fd_.get(), &file) | fstatfs(fd_.get(), &system); });
@@ -98,10 +91,6 @@ Storage::Storage(std::string path, int flags, int permissions, Patience patience
   on_nfs_ = system.f_type == NFS_SUPER_MAGIC;
   regular_ = S_ISREG(file.st_mode);
   local_ = regular_ && is_unshared(system);
-  std::error_code unknown;
-  const std::filesystem::path real = std::filesystem::canonical(path_, unknown);
-  folder_ = (unknown ? std::filesystem::path(path_) : real).parent_path();
-  inode_ = file.st_ino;
 }
 
 std::optional<Identity> Storage::identity() const { return identify(fd(), "", AT_EMPTY_PATH); }

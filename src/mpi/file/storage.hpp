@@ -9,16 +9,12 @@
 #include "base/ids.hpp"
 #include "mpi/core/error.hpp"
 #include "mpi/datatype/datatype.hpp"
-#include "mpi/file/job_marks.hpp"
 #include "mpi/file/own_fd.hpp"
 
 namespace tidelock::mpi::file {
 
 // Throws the Error that `errno` stands for: "cannot ACTION PATH: why".
 [[noreturn]] void throw_errno(const char* action, const std::string& path);
-
-// Whether that file or folder is on a file system that only this machine uses.
-bool is_on_own_disk(int fd);
 
 // Whether to wait for a file lock whose holder is paused or silent. An error would only end a
 // program that handles none, or go unread.
@@ -37,13 +33,10 @@ struct Identity {
 
 class Storage {
  public:
-  // With the flags of open(). A folder needs O_DIRECTORY.
+  // With the flags of open().
   Storage(std::string path, int flags, int permissions, Patience patience);
 
   const std::string& path() const { return path_; }
-  // These two are of a regular file, as it was opened. The folder has no links in it.
-  const std::string& folder() const { return folder_; }
-  std::uint64_t inode() const { return inode_; }
   int fd() const { return fd_.get(); }
   // Whether all who use the file share one copy of each page.
   bool is_local() const { return local_; }
@@ -75,11 +68,8 @@ class Storage {
   // may never look, so the first is printed too.
   [[noreturn]] void throw_aloud(const Error& error);
 
-  mutable JobMarks job_marks{*this};
-  std::mutex locking;            // the threads share one set of locks, and these two
+  std::mutex locking;            // the threads share one set of locks, and this
   const void* holder = nullptr;  // the Guard that has them
-  std::shared_ptr<const void> substitute;
-  std::atomic<int> waiters = 0;  // see Waiter
 
  private:
   // Repeats a system call that a signal has interrupted.
@@ -89,8 +79,6 @@ class Storage {
   std::int64_t write_some(std::int64_t offset, Bytes bytes);
 
   std::string path_;
-  std::string folder_;
-  std::uint64_t inode_ = 0;
   Patience patience_;
   OwnFd fd_;
   bool readable_ = true;

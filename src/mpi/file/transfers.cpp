@@ -130,7 +130,7 @@ class JointRequest final : public Request {
     access_ = std::make_shared<JointAccess>(owner, operands);
     file = owner.handle;
     access_->place([&] { return place(owner, access_->etypes(), undo_); });
-    access_->forbid_waiting(operands.direction == Direction::kWrite && tie_to_locks(access_));
+    access_->begin_nonblocking();
     exchange_ = collective::start(
         *owner.comm, [shelter = shelter_, access = access_](collective::Exchange& exchange) {
           return access->run(exchange);

@@ -36,6 +36,9 @@ struct Arrival
       boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
                                       boost::intrusive::optimize_size<true>> {
   explicit Arrival(const Notice& notice) : Notice(notice) {
+    // The set's hook keeps its colour in a bit of a pointer, and would leave that bit unset.
+    using Node = boost::intrusive::rbtree_node_traits<void*, true>;
+    Node::set_color(this, Node::black());
     early = {};
     make_room(std::ssize(notice.early) + coming);
     append(notice.early);

@@ -195,8 +195,6 @@ std::optional<Rank> first_cut_off(const Group& group) {
   return std::nullopt;
 }
 
-bool has_calling_tasks() { return !calling_tasks.empty(); }
-
 void Task::schedule_with_callouts() {
   if (!is_linked()) calling_tasks.push_back(*this);
 }

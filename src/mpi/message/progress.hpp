@@ -46,9 +46,6 @@ inline constexpr Time kPatienceAfterFailure = 1600ms;
 // The job rank of a member that is cut off and has not failed. Takes no time if nobody is.
 std::optional<Rank> first_cut_off(const Group& group);
 
-// Whether any Task is scheduled with callouts, as a nonblocking collective is.
-bool has_calling_tasks();
-
 // Work that goes on while the program is in any MPI call, such as a nonblocking collective.
 class Task : public boost::intrusive::list_base_hook<
                  boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
@@ -20,6 +21,10 @@ std::int64_t spills = 0;
 }  // namespace
 
 Spill::Spill(std::int64_t room) : offset_(file_bytes) {
+  // To pass `ulimit -f` would raise SIGXFSZ, even in memory.
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  if (static_cast<rlim_t>(offset_ + room) > limit.rlim_cur) throw std::bad_alloc();
   if (!file) file = Fd(memfd_create("tidelock-spill", MFD_CLOEXEC));
   if (TEMP_FAILURE_RETRY(fallocate(file.get(), 0, offset_, room)) != 0) throw std::bad_alloc();
   file_bytes += room;

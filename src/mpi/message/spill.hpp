@@ -10,7 +10,7 @@ namespace tidelock::mpi::message {
 
 class Spill {
  public:
-  // Throws std::bad_alloc if the system has no room either.
+  // Throws std::bad_alloc if the system has no room either, or `ulimit -f` allows none.
   explicit Spill(std::int64_t room);
   ~Spill();
   Spill(const Spill&) = delete;

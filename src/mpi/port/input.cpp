@@ -1,7 +1,6 @@
 // Reads the inbox, and waits for it.
 #include <new>
 
-#include "mpi/port/canvass.hpp"
 #include "mpi/port/early_copies.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/local_rings.hpp"
@@ -58,10 +57,6 @@ void dispatch(const wire::Record& record) {
   } else if (kind == Kind::kResultPiece) {
     spread_news();
     listeners.messages->on_kept_result(record.header.source, record.body);
-  } else if (kind == Kind::kCanvass) {
-    listeners.canvasses(record);
-  } else if (kind == Kind::kCanvassAnswer) {
-    Canvass::hear(record);
   } else if (kind == Kind::kDone) {
     done_errors[dones_received++ % done_errors.size()] =
         static_cast<int>(record.as<wire::Done>().value().error);

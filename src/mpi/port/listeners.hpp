@@ -9,7 +9,6 @@ struct Listeners {
   Listener* messages = nullptr;
   WindowListener* windows = nullptr;
   void (*checkpoints)(const wire::Record& result) = nullptr;
-  void (*canvasses)(const wire::Record& question) = [](const wire::Record&) {};
   void (*delegations)() = nullptr;
 };
 

@@ -8,7 +8,6 @@
 #include "mpi/rma/ending.hpp"
 #include "mpi/rma/gate_polling.hpp"
 #include "mpi/rma/grants.hpp"
-#include "mpi/rma/locked_work.hpp"
 #include "mpi/rma/new_locks.hpp"
 #include "mpi/rma/overlap.hpp"
 #include "mpi/rma/window.hpp"
@@ -135,7 +134,6 @@ void flush_all(MPI_Win win, Purpose purpose) {
 
 [[gnu::always_inline]] inline Access& prepare_unlock(Window& window, int rank, bool waits) {
   Access& access = window.access(rank);
-  finish_work_under(&access);
   check_locked(access);
   if (window.phase != Phase::kLocks) {
     throw Error(MPI_ERR_RMA_SYNC, "the epoch on rank {} is not from MPI_Win_lock", rank);
@@ -331,7 +329,6 @@ void Win_lock_all(int assert, MPI_Win win) {
 
 void Win_unlock_all(MPI_Win win) try {
   Window& window = windows.get(win);
-  finish_work_under(&window);
   if (window.phase != Phase::kLockAll) {
     throw Error(MPI_ERR_RMA_SYNC, "the window has no epoch from MPI_Win_lock_all");
   }

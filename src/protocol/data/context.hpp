@@ -78,8 +78,7 @@ struct Context : Surroundings {
   const Directory& directory;
   const MachineId self;
   Table<Peer> peers{directory.machines()};
-  std::atomic<bool> expelled = false;             // this machine
-  mutable std::atomic<std::uint64_t> losers = 0;  // of locks here, as wire::Canvass has them
+  std::atomic<bool> expelled = false;  // this machine
 };
 
 }  // namespace tidelock::protocol::data

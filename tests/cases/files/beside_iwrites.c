@@ -1,7 +1,6 @@
-// mpiexec -n 2. Under locks, the ranks begin two nonblocking collective writes. Rank 0 has locked
-// the file for its turn in the first, and rank 1 for its turn in the second. A blocking call of
-// rank 0's then needs the latter's bytes, and must end although rank 1 tests only now and then.
-#define _GNU_SOURCE
+// mpiexec -n 2. Under locks, the ranks begin two nonblocking collective writes. Blocking calls of
+// rank 0's then need bytes in the span of each, and must end although rank 1 tests only now and
+// then.
 #include <fcntl.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -19,16 +18,6 @@ static int test(void) {
   int done;
   MPI_Testall(2, requests, &done, MPI_STATUSES_IGNORE);
   return done;
-}
-
-static void test_until_locked(int byte) {
-  const int fd = open("fields", O_RDWR);
-  for (struct flock lock = {.l_type = F_UNLCK}; lock.l_type == F_UNLCK;) {
-    test();
-    lock = (struct flock){.l_type = F_WRLCK, .l_start = byte, .l_len = 1};
-    fcntl(fd, F_OFD_GETLK, &lock);
-  }
-  close(fd);
 }
 
 int main(int argc, char** argv) {
@@ -49,12 +38,12 @@ int main(int argc, char** argv) {
   error |=
       MPI_File_iwrite_at_all(file, 1, rank ? "111" : "000", rank ? 3 : 1, MPI_CHAR, &requests[1]);
   if (rank == 0) {
-    test_until_locked(0);
-    error |= MPI_File_write_at(file, 0, "a", 1, MPI_CHAR, MPI_STATUS_IGNORE);  // spoils that turn
+    test();
+    error |= MPI_File_write_at(file, 0, "a", 1, MPI_CHAR, MPI_STATUS_IGNORE);
     mark("first"), await("second");
     error |= MPI_File_write_at(file, 2, "00", 2, MPI_CHAR, MPI_STATUS_IGNORE);
   } else {
-    mark("begun"), await("first"), test_until_locked(3), mark("second");
+    mark("begun"), await("first"), test(), mark("second");
     do usleep(100000);
     while (++tests < 200 && !test());
   }

@@ -1,6 +1,7 @@
-// mpiexec -n 3. Rank 1 holds a lock during nonblocking collective writes, whose ranks' bytes
-// alternate. Two are under way at once, and each rank writes between them by itself before it
-// waits. Every call must succeed, whatever the window's handler, and every byte must land.
+// mpiexec -n 3. In most rounds each rank holds a lock during nonblocking collective writes, whose
+// ranks' bytes alternate. Two are under way at once, and each rank writes between them by itself
+// before it waits. Every call must succeed, whatever the window's handler, and every byte must
+// land.
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
@@ -52,7 +53,7 @@ int main(int argc, char** argv) {
   for (int round = 1; round <= kRounds; ++round) {
     if (round == 2) MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
     if (round == kRounds / 2) MPI_File_set_atomicity(file, 1), MPI_File_set_atomicity(again, 1);
-    const int locks = rank == 1 || (rank == 2 && round % 3 == 0);
+    const int locks = round % 5 != 0;
     failed += write_together(file, again, win, locks, (char)round) != 0;
   }
   printf("RESULT name=guarded_iwrite ok=%d failed=%d\n", failed == 0, failed);

@@ -3,8 +3,8 @@
 // "read": that is rank 2, and the read must not be followed by rank 1's late write.
 // "patient": the same, but rank 1 wakes soon, so the read must succeed.
 // "early": in atomic mode, rank 0 calls before rank 1 writes and unlocks. It must read that write.
-// "write": that is rank 1, and rank 0's unlock of another lock must not undo rank 2's write.
-// "control" makes the read a blocking one, and leaves out the other lock.
+// "write": that is rank 1, and rank 0's part must not undo rank 2's write.
+// "control" makes the read a blocking one.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -79,9 +79,7 @@ static int write_holds(void) {
     tell(0);
   } else {
     rank == 1 ? (void)raise(SIGSTOP) : hear(2);
-    if (rank == 0 && !control) take_lock(2);
     MPI_File_iwrite_at_all(joint, 0, &rank, rank == 0, MPI_INT, &request);
-    if (rank == 0 && !control) MPI_Win_unlock(2, win);
     if (rank == 0) kill(sleeper, SIGCONT);
   }
   MPI_Wait(&request, MPI_STATUS_IGNORE);

@@ -145,12 +145,10 @@ static void change_with_mate(MPI_File* file) {
   if (is("group_write") || is("group_all") || is("group_holder_all")) {
     if (is("group_holder_all")) stop_if_due();
     MPI_File_write_at_all(*file, 32L * rank, half, 32, MPI_BYTE, MPI_STATUS_IGNORE);
-  } else if (is("group_iwrite") || is("group_own_lock_iwrite")) {
-    const int locks = rank == kMate && !is("group_iwrite");
-    if (locks) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kNext, 0, win), stop_if_due();
+  } else if (is("group_iwrite")) {
     MPI_File_iwrite_at_all(*file, 32L * rank, half, 32, MPI_BYTE, &request);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
-    if (locks) MPI_Win_unlock(kNext, win);
+    stop_if_due();  // its part was refused
   } else if (is("group_close")) {
     if (rank == kHolder) raise(SIGSTOP);
     MPI_File_close(file);
@@ -253,7 +251,7 @@ static int play(void) {
     ok = lseek(own, 8, SEEK_SET) == 8 && lockf(own, F_LOCK, 8) == 0;
   }
   if (rank == (lets_go() ? kNext : kHolder) && strstr(scene, "within_")) {
-    const struct flock range = {.l_type = F_WRLCK, .l_len = strstr(scene, "endless") ? 0 : kBytes};
+    const struct flock range = {.l_type = F_WRLCK, .l_len = kBytes};
     own = open(scene, O_RDWR | O_CREAT);
     ok = fcntl(own, strstr(scene, "ofd") ? F_OFD_SETLK : F_SETLK, &range) == 0;
   }

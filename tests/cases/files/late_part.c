@@ -3,7 +3,7 @@
 // must stay.
 //   own   rank 0 has the bytes, and its lock is a shared one on its own window
 //   lost  rank 1 has the bytes. Rank 0 is paused, and loses its exclusive lock
-// With "written" before that, an unlock of another lock has already finished rank 0's part.
+// With "written" before that, rank 0 has already unlocked another lock since its call.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <string.h>

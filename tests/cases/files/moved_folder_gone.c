@@ -40,8 +40,8 @@ int main(int argc, char** argv) {
     MPI_File_open(MPI_COMM_SELF, "old/field", MPI_MODE_RDWR, MPI_INFO_NULL, &file);
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, win);
     stop_in_next_write = pauses;
-    if (lockf(fd, F_LOCK, 0) || MPI_File_write_at(file, 0, &value, 1, MPI_INT, MPI_STATUS_IGNORE) ||
-        lockf(fd, F_ULOCK, 0)) {
+    if (lockf(fd, F_LOCK, 4) || MPI_File_write_at(file, 0, &value, 1, MPI_INT, MPI_STATUS_IGNORE) ||
+        lockf(fd, F_ULOCK, 4)) {
       MPI_Abort(MPI_COMM_WORLD, 2);
     }
     MPI_Win_unlock(1, win);

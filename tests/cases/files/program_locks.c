@@ -1,7 +1,7 @@
 // mpiexec -n 2. Rank 0 has locked bytes 8 to 15 of a file, by lockf or, with "ofd", by F_OFD_SETLK.
 // Writes under a window's lock pass it. An atomic write passes only its own process's lockf, and
 // otherwise gives MPI_ERR_FILE_IN_USE. With "tail" it has also locked the file from byte 4096 to
-// its end.
+// its end, so the writes under a window's lock give that error too, and change nothing.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
@@ -35,9 +35,11 @@ int main(int argc, char** argv) {
   MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win);
   const int guarded = write_over_lock(file);
   MPI_Win_unlock(0, win);
+  MPI_Offset size = -1;
+  ok &= !MPI_File_get_size(file, &size) && size == (tail ? 0 : 32);
   MPI_File_set_atomicity(file, 1);
   const int atomic = write_over_lock(file);
-  ok &= guarded == MPI_SUCCESS &&
+  ok &= guarded == (tail ? MPI_ERR_FILE_IN_USE : MPI_SUCCESS) &&
         atomic == (rank == 0 && !of_open_file ? MPI_SUCCESS : MPI_ERR_FILE_IN_USE);
   printf("RESULT name=program_locks ok=%d guarded=%d atomic=%d\n", ok, guarded, atomic);
   MPI_Win_free(&win);

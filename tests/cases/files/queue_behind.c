@@ -1,6 +1,7 @@
 // mpiexec -n 2. Rank 0 has a lockf on a file's first bytes. Of two nonblocking collective writes in
 // atomic mode, the first waits for that. The second has free bytes, and must end meanwhile. Rank 0
-// then lets go, and the first must succeed. With "locked" the ranks keep MPI_Win_lock_all.
+// then lets go, and the first must succeed. With "locked" the ranks keep MPI_Win_lock_all, so
+// each writes within its call. The first is then refused, and the second must still succeed.
 #include <fcntl.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -30,7 +31,7 @@ int main(int argc, char** argv) {
   MPI_File_iwrite_at_all(file, 64 + rank, "y", 1, MPI_CHAR, &second);
   int error = MPI_Wait(&second, MPI_STATUS_IGNORE);
   close(fd);
-  error |= MPI_Wait(&first, MPI_STATUS_IGNORE);
+  error |= MPI_Wait(&first, MPI_STATUS_IGNORE) != (argc > 1 ? MPI_ERR_FILE_IN_USE : MPI_SUCCESS);
   printf("RESULT name=queue_behind ok=%d error=%d\n", !error, error);
   if (argc > 1) MPI_Win_unlock_all(win);
   MPI_File_close(&file);

@@ -1,5 +1,5 @@
 // Many nonblocking collective writes to one file must end while the ranks have a window's lock.
-// "exclusive": rank 0 alone has one. "overlapping": all ranks write the same bytes. "control":
+// "exclusive": each has such a one. "overlapping": all ranks write the same bytes. "control":
 // none.
 #include <mpi.h>
 #include <stdio.h>
@@ -23,7 +23,7 @@ int main(int argc, char** argv) {
   MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
   MPI_File_open(MPI_COMM_WORLD, "fields", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   if (is_shared) MPI_Win_lock_all(0, win);
-  if (is_exclusive && rank == 0) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 3, 0, win);
+  if (is_exclusive) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 3 - rank, 0, win);
   const MPI_Offset start = overlaps ? 0 : rank * sizeof fields;
   for (int field = 0; field < kFields; ++field) {
     const MPI_Offset place = start + field * sizeof *fields;
@@ -33,7 +33,7 @@ int main(int argc, char** argv) {
   MPI_Wait(&requests[kFields - 1], MPI_STATUS_IGNORE);
   MPI_Waitall(kFields, requests, MPI_STATUSES_IGNORE);
   if (is_shared) MPI_Win_unlock_all(win);
-  if (is_exclusive && rank == 0) MPI_Win_unlock(3, win);
+  if (is_exclusive) MPI_Win_unlock(3 - rank, win);
   MPI_File_read_at(file, start, found, kFields * kCount, MPI_INT, MPI_STATUS_IGNORE);
   printf("RESULT name=rival_iwrites ok=%d\n", !memcmp(found, fields, sizeof fields));
   MPI_File_close(&file);

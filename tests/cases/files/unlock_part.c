@@ -1,10 +1,10 @@
 // mpiexec -n 4 --machines 4 --hold-limit 1. kWriter has all the bytes of a nonblocking collective
 // write with kMate, and unlocks a lock of its own before kMate has made the call. kMate has taken
 // another lock, by MPI_Win_lock_all if the last argument is "all", and is never paused.
-//   away       kMate keeps it, and makes no MPI call. The unlock must write, and not wait for one
-//   lost       it has passed to kNext, whose write must stay
+//   away       kMate keeps it, and makes no MPI call. The bytes must land without one
+//   lost       it has passed to kNext, whose write must stay. kWriter relies on it, and takes none
 //   orphan     the same, and its target's machine has crashed since
-//   recovered  it has passed on, but kMate has unlocked since. The unlock must write
+//   recovered  it has passed on, but kMate has unlocked since. The bytes must land
 //   resting    the same, and kMate makes no MPI call for up to 5 s. The unlock must not wait
 #include <mpi-ext.h>
 #include <mpi.h>
@@ -35,15 +35,16 @@ static int write_and_unlock(MPI_File file) {
   await(is("away") ? kMate : kNext);
   if (is("orphan")) cue(kTarget), await(kTarget);
   while (is("resting") && !is_marked("resting")) usleep(1000);
-  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kNext, 0, unrelated);
+  const int has_own_lock = is("away") || recovers();
+  if (has_own_lock) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kNext, 0, unrelated);
   MPI_File_iwrite_at_all(file, 0, "w", 1, MPI_CHAR, &request);
-  MPI_Win_unlock(kNext, unrelated);
+  if (has_own_lock) MPI_Win_unlock(kNext, unrelated);
   MPI_File_read_at(file, 0, &found, 1, MPI_CHAR, MPI_STATUS_IGNORE);
   mark("unlocked");
   if (!is("away")) cue(kMate);
   const int error = MPI_Wait(&request, MPI_STATUS_IGNORE);
-  const int ok = is("away") || recovers() ? !error && found == 'w' && !is_marked("rested")
-                                          : error && found == 'n';
+  const int ok =
+      has_own_lock ? !error && found == 'w' && !is_marked("rested") : error && found == 'n';
   printf("RESULT name=unlock_part ok=%d found=%d error=%d\n", ok, found, error);
   return ok;
 }

@@ -1,9 +1,8 @@
-// mpiexec -n 3. Ranks 0 and 1 begin a nonblocking collective write of interleaved bytes. Rank 1
-// locks its span for its turn, and makes no MPI call for up to 5 s. Rank 0's unlock must not wait.
+// mpiexec -n 3. Under a lock each, ranks 0 and 1 begin a nonblocking collective write of
+// interleaved bytes. Rank 1 then makes no MPI call for up to 5 s. Rank 0's call and unlock must not
+// wait.
 //   atomic  the same in atomic mode
-//   paused  rank 0 stops in the write that its unlock makes, and its lock passes to rank 2, which
-//           writes once rank 1 has let go of the span. That write must stay
-#define _GNU_SOURCE
+//   paused  rank 0 stops in its write, and its lock passes to rank 2, whose write must stay
 #include <fcntl.h>
 #include <mpi-ext.h>
 #include <mpi.h>
@@ -22,28 +21,14 @@ static int comes(const char* name, int naps) {
 }
 static void wake(int unused) { kill(writer, SIGCONT); }
 
-static int is_span_locked(void) {
-  struct flock lock = {.l_type = F_WRLCK, .l_start = 2, .l_len = 1};
-  const int fd = open("record", O_RDWR);
-  fcntl(fd, F_OFD_GETLK, &lock), close(fd);
-  return lock.l_type != F_UNLCK;
-}
-
 static int write_part(int rank, MPI_File file) {
-  int ok = 1, done;
+  int ok = 1;
   MPI_Request request;
-  if (rank == 0) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2, 0, win);
-  if (rank == 1) comes("begun", -1);
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2 - rank, 0, win);
+  if (rank == 0) comes("absent", -1), stop_in_next_write = pauses;
   MPI_File_iwrite_all(file, rank == 0 ? "000" : "111", 3, MPI_CHAR, &request);
-  if (rank == 0) {
-    mark("begun"), comes("parked", -1);
-    stop_in_next_write = pauses;
-    MPI_Win_unlock(2, win), mark("unlocked");
-  } else {
-    while (!is_span_locked()) MPI_Test(&request, &done, MPI_STATUS_IGNORE);
-    mark("parked");
-    ok = pauses ? comes("passed", -1) : comes("unlocked", 500);
-  }
+  if (rank == 1) mark("absent"), ok = pauses ? comes("passed", -1) : comes("unlocked", 500);
+  MPI_Win_unlock(2 - rank, win), mark("unlocked");
   return (MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS || pauses) && ok;
 }
 
@@ -52,7 +37,6 @@ static int take_over(MPI_File file) {
   while (MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2, 0, win)) {  // the first may only tell of a report
   }
   mark("passed");
-  while (is_span_locked()) usleep(1000);
   signal(SIGALRM, wake), alarm(1);  // a write that is ordered waits for the sleeper
   int error;
   do {
@@ -85,7 +69,7 @@ int main(int argc, char** argv) {
   MPI_Barrier(MPI_COMM_WORLD);
   ok &= read(open("record", O_RDONLY), found, 6) > 2;
   ok &= pauses ? found[2] == '2' : strcmp(found, "010101") == 0;
-  printf("RESULT name=unlock_behind_parked ok=%d found=%s\n", ok, found);
+  printf("RESULT name=unlock_beside_absent ok=%d found=%s\n", ok, found);
   MPI_Win_free(&win);
   return MPI_Finalize();
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Rank 0 keeps a lock to the end of a network file that takes no attributes. Rank 1's write in atomic
+# Rank 0 keeps a lock to the end of a network file. Rank 1's write in atomic
 # mode must give MPI_ERR_FILE_IN_USE, and must work once that lock is gone.
 . "$(dirname "$0")/../lib/common.sh"
 cat > model.c <<'END'
@@ -28,5 +28,5 @@ int main(void) {
 }
 END
 "$BIN/mpicc" model.c -o model && cc -shared -fPIC "$HERE/lustre_locks.c" -o lustre.so || exit 2
-job -n 2 env LD_PRELOAD="$PWD/lustre.so" MOUNTED_WITH=flock NO_USER_XATTR=1 ./model < /dev/null > out
+job -n 2 env LD_PRELOAD="$PWD/lustre.so" MOUNTED_WITH=flock ./model < /dev/null > out
 expect "0 refused written" "$? $(xargs < out)"
