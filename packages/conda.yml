@@ -13,6 +13,7 @@ dependencies:
   - python
   - fmt
   - libsodium
+  - lz4-c
   - xxhash
   - cli11
   - nlohmann_json

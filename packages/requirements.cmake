@@ -20,10 +20,13 @@ find_path(BOOST_HEADERS boost/intrusive/list.hpp)
 require(BOOST_HEADERS "Boost's headers" "libboost-dev, boost-devel")
 find_path(XXHASH_HEADERS xxhash.h)
 require(XXHASH_HEADERS "xxHash 0.8 or later" "libxxhash-dev, xxhash-devel")
-# With the static one, a built tree runs on hosts that have only the C and C++ runtimes.
+# With the static ones, a built tree runs on hosts that have only the C and C++ runtimes.
 find_library(SODIUM NAMES libsodium.a sodium NAMES_PER_DIR)
 find_path(SODIUM_HEADERS sodium.h)
 require("SODIUM;AND;SODIUM_HEADERS" libsodium "libsodium-dev, libsodium-devel")
+find_library(LZ4 NAMES liblz4.a lz4 NAMES_PER_DIR)
+find_path(LZ4_HEADERS lz4.h)
+require("LZ4;AND;LZ4_HEADERS" LZ4 "liblz4-dev, lz4-devel")
 if(missing)
   message(FATAL_ERROR "Tidelock needs these, shown with their names in Debian and in RHEL:"
     "${missing}\nCMAKE_PREFIX_PATH can say where they are. "
@@ -32,7 +35,7 @@ endif()
 
 set(THREADS_PREFER_PTHREAD_FLAG ON)
 find_package(Threads REQUIRED)
-include_directories(SYSTEM ${BOOST_HEADERS} ${SODIUM_HEADERS} ${XXHASH_HEADERS})
+include_directories(SYSTEM ${BOOST_HEADERS} ${LZ4_HEADERS} ${SODIUM_HEADERS} ${XXHASH_HEADERS})
 # Before glibc 2.34 these were libraries of their own.
 link_libraries(Threads::Threads ${CMAKE_DL_LIBS} rt)
 include(CheckLinkerFlag)

@@ -6,7 +6,7 @@ target_link_libraries(tidelock_common PUBLIC fmt::fmt-header-only)
 
 sources_in(protocol_sources protocol)
 add_library(tidelock_protocol STATIC ${protocol_sources})
-target_link_libraries(tidelock_protocol PUBLIC tidelock_common)
+target_link_libraries(tidelock_protocol PUBLIC tidelock_common ${LZ4})
 precompile_headers(tidelock_protocol)
 
 sources_in(engine_sources engine)

@@ -28,6 +28,7 @@ requirements:
     - fmt
     - libboost-headers
     - libsodium
+    - lz4-c
     - nlohmann_json
     - xxhash
   run:

@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "base/scramble.hpp"
 #include "unit/checkpoint_world.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -25,7 +26,7 @@ inline Contents contents_at(std::int64_t step, std::size_t segment, std::size_t 
 inline void scramble(Contents& bytes) {
   for (std::uint64_t at = 0, word = 0; at + sizeof word <= bytes.size(); at += sizeof word) {
     std::memcpy(&word, &bytes[at], sizeof word);
-    word ^= at * at * at * 0x9e37'79b9'7f4a'7c15;
+    word ^= tidelock::scramble(at + 1);
     std::memcpy(&bytes[at], &word, sizeof word);
   }
 }
@@ -94,7 +95,8 @@ struct Story : CheckpointWorld {
     run();
     const std::int64_t step = restored(check);
     EXPECT_TRUE(step != kMissing || holds(check, kUnsaved));
-    EXPECT_EQ(memory(), step == kMissing ? 0 : copies * bytes());
+    const std::int64_t plain = step == kMissing ? 0 : copies * bytes();
+    EXPECT_TRUE(is_incompressible ? memory() == plain : memory() <= plain) << memory() << " bytes";
     const auto shown = status();
     EXPECT_TRUE(step == kMissing
                     ? shown.empty() || (shown.size() == 1 && shown[0].copies == 0)
@@ -115,7 +117,7 @@ struct Story : CheckpointWorld {
   static constexpr std::int64_t kUnsaved = 1000;
   static constexpr std::int64_t kMissing = -1;
   bool saves_in_background = false;
-  bool is_incompressible = false;
+  bool is_incompressible = true;  // so that each copy takes exactly the bytes of its segment
   const MachineId machines;
   const Rank ranks_each;
   const std::vector<std::size_t> sizes;

@@ -220,6 +220,7 @@ TEST(CheckpointStores, TakeNoCompressedPieceThatWasAltered) {
   for (int seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Story story(seed, 4, 1, {70'000});
+    story.is_incompressible = false;
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
     const ModelCall& restore = story.restore(1);
     while (!story.damage_a_squeezed_piece()) ASSERT_TRUE(story.step());

@@ -231,7 +231,8 @@ void CheckpointWorld::offer_moves(ModelCall& call, std::vector<Action>& actions)
            .members = static_cast<std::uint32_t>(call.members.size()),
            .step = call.step,
            .in_background = call.in_background,
-           .name = name},
+           .name = name,
+           .excerpt = call.excerpt},
           {member.window, std::ssize(member.window->bytes)});
     });
   }
@@ -388,7 +389,7 @@ bool CheckpointWorld::damage_a_squeezed_piece() {
     Bytes body = record.body;
     if (record.header.kind != wire::Kind::kCheckpointStore ||
         wire::take<Envelope>(body).value().topic != Topic::kPiece ||
-        wire::take<Piece>(body).value().is_squeezed == 0) {
+        wire::take<Piece>(body).value().code <= Code::kPlain) {
       continue;
     }
     buffer.data()[body.data() - buffer.data() + below(body.size())] ^= std::byte(1 << below(8));

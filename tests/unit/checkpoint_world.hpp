@@ -40,6 +40,7 @@ struct ModelCall {
   Task task{};
   std::int64_t step = 0;
   std::vector<Member> members;
+  Excerpt excerpt;  // of each member
   bool in_background = false;
   bool revoked = false;
   Outcome outcome = Outcome::kNone;  // once the survivors have agreed

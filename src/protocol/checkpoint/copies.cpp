@@ -186,7 +186,7 @@ void Copies::work(Effort& allowance) {
     const Duty& duty = settling_.front();
     Slot* slot = find(duty.name, duty.order.segment);
     if (slot != nullptr && slot->merging) {
-      if (slot->merging->merge(slot->image, allowance)) slot->merging.reset();
+      if (slot->merging->merge(slot->image, allocate_, allowance)) slot->merging.reset();
       continue;
     }
     if (slot != nullptr && slot->to_free > 0) {

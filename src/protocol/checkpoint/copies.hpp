@@ -103,13 +103,15 @@ class Copies {
   void start_inflow(const Duty& duty);
   Inflow find_inflow(StoreId from, const Name& name, Serial serial, std::uint64_t segment);
   Draft* draft_for(const Duty& inflow);
-  Outcome take(const Duty& inflow, const Changes& changes);
+  Outcome take(const Duty& inflow, Bytes packed_changes);
+  Outcome take(const Duty& inflow, std::int64_t offset, const Coded& piece, Effort& allowance);
   void end_inflow(Inflow inflow, Outcome outcome, bool source_failed = false);
   void end_unwanted_inflows();
   void give_up_turn(Outflow& outflow);
   Outcome read_piece(Memory& window, Draft& draft, Effort& allowance);
   Outcome send_piece(Outflow& outflow, Effort& allowance);
-  Outcome take_own_piece(const Outflow& outflow, const Changes& changes);
+  void send(Outflow& outflow, Piece note, const Changes& changes, Effort& allowance);
+  Outcome send(Outflow& outflow, Piece note, const Coded& piece, Effort& allowance);
   void send_pieces(Effort& allowance);
 
   // disk_copies.cpp
@@ -120,16 +122,13 @@ class Copies {
   Post& post_;
   Calls& calls_;
   const std::uint32_t credit_;  // of each transfer
+  const Allocate allocate_ = [this](std::size_t bytes) { return post_.host.allocate(bytes); };
 
   std::map<Key, Slot> slots_;
   std::list<Capture> captures_;
   std::list<Duty> inflows_;
   std::list<Outflow> outflows_;
   std::list<Duty> settling_;  // answered once merged, and once what must be freed is
-
-  std::vector<Patch> patches_;
-  Buffer piece_;  // of a window that is not mapped, or of a draft
-  Buffer seen_;   // of a window that is being restored
 };
 
 }  // namespace tidelock::protocol::checkpoint

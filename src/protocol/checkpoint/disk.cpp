@@ -12,9 +12,22 @@ static_assert(kExtentBytes == disk::kExtentBytes && kLargestSegment == disk::kLa
 constexpr std::int64_t kLargeShare = 32 << 20;
 
 void add_segment(disk::PackWriter& pack, const Image& image) {
-  for (std::size_t i = 0; i < image.extents.size(); ++i) {
-    const std::byte* extent = image.extents[i].get();
-    pack.add_extent({extent, extent == nullptr ? 0 : disk::bytes_of_extent(i, image.size)});
+  Buffer extent;
+  Buffer spare;
+  Effort unmetered = 0;
+  for (std::int64_t start = 0; start < image.size; start += kExtentBytes) {
+    const std::int64_t end = std::min(start + kExtentBytes, image.size);
+    bool is_zeros = true;
+    for (std::int64_t at = start; at < end; at += kPieceBytes)
+      is_zeros &= image.at(at).code == Code::kZeros;
+    extent.clear();
+    for (std::int64_t at = start; at < end && !is_zeros; at += kPieceBytes) {
+      const std::size_t length = image.length_at(at);
+      const std::byte* plain = image.at(at).decode(length, spare, unmetered);
+      if (plain == nullptr) throw disk::FileError("a copy in memory", disk::FileError::kDamaged);
+      std::memcpy(extent.extend(length), plain, length);
+    }
+    pack.add_extent(extent.view());
   }
   pack.end_segment(image.size);
 }

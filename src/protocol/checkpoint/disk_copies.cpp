@@ -14,17 +14,23 @@ struct Loaded {
 
 void load(Disk& disk, BlockPool* pool, const disk::Location& location, Loaded& loaded) try {
   disk::SegmentReader reader(disk.files, location);
-  Image& image = loaded.image;
-  image = {static_cast<std::int64_t>(location.size),
-           std::vector<Block>(disk::extents_in(location.size))};
-  for (std::size_t i = 0; i < image.extents.size(); ++i) {
-    if (reader.is_zeros(i)) continue;
-    const std::size_t bytes = disk::bytes_of_extent(i, location.size);
-    const auto allocate = std::bind_front(&Disk::allocate, &disk);
-    image.extents[i] = pool == nullptr ? allocate(bytes) : pool->take(bytes, allocate);
-    if (!image.extents[i]) throw std::bad_alloc();
-    reader.read(i, image.extents[i].get());
-  }
+  const Allocate from_disk = std::bind_front(&Disk::allocate, &disk);
+  const Allocate allocate = [&](std::size_t bytes) {
+    return pool == nullptr ? from_disk(bytes) : pool->take(bytes, from_disk);
+  };
+  Draft draft(static_cast<std::int64_t>(location.size), nullptr);
+  std::int64_t start = 0;
+  Effort unmetered = 0;
+  reader.for_each_extent([&](Bytes extent) {
+    for (std::int64_t at = 0; at < std::ssize(extent); at += kPieceBytes) {
+      const Bytes piece = extent.subspan(at, std::min(kPieceBytes, std::ssize(extent) - at));
+      if (draft.add(start + at, piece, allocate, unmetered) != Outcome::kNone)
+        throw std::bad_alloc();
+    }
+    start += kExtentBytes;
+  });
+  draft.finish();
+  loaded.image = draft.share();
 } catch (const disk::FileError& error) {
   loaded = {.outcome = Outcome::kFileError, .file_error = error.code()};
 } catch (const std::bad_alloc&) {

@@ -1,30 +1,50 @@
 // A copy of one segment, and the draft of the next, which leaves it untouched until it is settled.
 #pragma once
 
-#include "base/buffer.hpp"
 #include "protocol/checkpoint/changes.hpp"
+#include "protocol/checkpoint/codec.hpp"
 #include "protocol/checkpoint/post.hpp"
-#include "protocol/rma/effort.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
 inline constexpr std::int64_t kExtentBytes = 2 << 20;  // a huge page
 
-struct Image {
-  std::int64_t size = 0;
-  std::vector<Block> extents;  // null for one that has only ever been zeros
+// Null if memory is short.
+using Allocate = std::function<Block(std::size_t bytes)>;
 
-  // From `offset` to the end of its piece.
-  const std::byte* at(std::int64_t offset) const {
-    const auto index = static_cast<std::size_t>(offset / kExtentBytes);
-    return index < extents.size() && extents[index] ? extents[index].get() + offset % kExtentBytes
-                                                    : zeros();
+// Its coded pieces lie one after another in pages. Copies of it share those.
+struct Image {
+  struct Page {
+    Block block;
+    std::int64_t size = 0;
+    std::int64_t used = 0;
+  };
+  struct Entry {
+    std::uint32_t page = 0;
+    std::uint32_t offset = 0;
+    std::uint32_t length = 0;
+    Code code = Code::kZeros;
+    bool is_set = false;    // in a draft, which otherwise has the piece of its base
+    bool is_dense = false;  // much of it differs from the piece before it
+  };
+
+  std::int64_t length_at(std::int64_t offset) const { return std::min(kPieceBytes, size - offset); }
+  const Entry& entry(std::int64_t offset) const { return entries[offset / kPieceBytes]; }
+  std::byte* bytes_of(const Entry& entry) const {
+    return entry.length == 0 ? nullptr : pages[entry.page].block.get() + entry.offset;
   }
+  // The piece that starts there.
+  Coded at(std::int64_t offset) const {
+    return {entry(offset).code, {bytes_of(entry(offset)), entry(offset).length}};
+  }
+
+  std::int64_t size = 0;
+  std::vector<Entry> entries;  // one for each piece
+  std::vector<Page> pages;
 };
 
-// An extent that seems to have changed throughout, or is on its way to disk, is written afresh, and
-// later takes the old one's place. Other changes are logged, and later applied. So a draft costs
-// about what has changed.
+// A piece that has changed is coded afresh, and later takes the old one's place. But a few changes
+// to a plain piece are logged, and later applied. So a draft costs about what has changed.
 class Draft {
  public:
   // `base` is null to start from zeros. Otherwise it must stay as it is until merge().
@@ -33,46 +53,57 @@ class Draft {
   explicit Draft(Image whole) : base_(nullptr), fresh_(std::move(whole)), reached_(size()) {}
 
   std::int64_t size() const { return fresh_.size; }
-  const std::byte* before(std::int64_t offset) const {
-    return base_ == nullptr ? zeros() : base_->at(offset);
-  }
-  // The first byte that it may yet take changes for.
+  // The first byte that it may yet take a piece for.
   std::int64_t reached() const { return reached_; }
 
-  // Takes a piece at or after reached(). Returns false, and takes none of it, if memory is short.
-  bool add(const Changes& changes, Host& host, Effort& allowance);
-  // The piece at `offset`, which is before reached(), as the finished copy will have it.
-  const std::byte* piece(std::int64_t offset, Buffer& spare);
-  void finish();
+  // These three take a piece at or after reached(), and return kNone. Otherwise they take none of
+  // it. The first takes its bytes from a window, which may change meanwhile.
+  Outcome add(std::int64_t offset, Bytes live, const Allocate& allocate, Effort& allowance);
+  Outcome add(const Changes& changes, const Allocate& allocate, Effort& allowance);
+  Outcome add(std::int64_t offset, const Coded& piece, const Allocate& allocate,
+              bool is_dense = true);
+
+  // These three are about a piece before reached(). It is at(), with logged() applied to it.
+  Coded at(std::int64_t offset) const;
+  const Changes* logged(std::int64_t offset) const;
+  bool is_dense(std::int64_t offset) const { return fresh_.entry(offset).is_dense; }
+
+  void finish() { reached_ = size(); }
   // Before any change is added: none will be logged, so that share() can be used.
   void write_afresh() { may_log_ = false; }
-  // The finished copy, in blocks that then stay as they are.
+  // The finished copy, in pages that then stay as they are.
   Image share() const;
 
   // Makes `image`, which is the base if there is one, the finished copy. Returns whether it has.
-  bool merge(Image& image, Effort& allowance);
+  bool merge(Image& image, const Allocate& allocate, Effort& allowance);
 
  private:
-  struct Page {
-    Block block;
-    std::int64_t size = 0;
-    std::int64_t used = 0;
-  };
-
-  std::int64_t extent_end(std::int64_t offset) const;
-  void fill_to(std::int64_t offset);
-  bool keep(const Changes& changes, Host& host, Effort& allowance);
-  bool log(const Changes& changes, Host& host);
+  Coded before(std::int64_t offset) const { return base_ == nullptr ? Coded{} : base_->at(offset); }
+  bool may_log(const Changes& changes) const;
+  Outcome log(const Changes& changes, const Allocate& allocate, Effort& allowance);
+  void choose_pages_to_empty(const Image& image);
+  void move_piece(Image& image, const Allocate& allocate, Effort& allowance);
 
   const Image* base_;
   Image fresh_;
+  Encoder encoder_;
+  std::vector<Patch> patches_;
   std::int64_t reached_ = 0;
-  std::optional<std::int64_t> filled_;  // how far the last fresh extent is written, unless wholly
+  std::int64_t stored_ = 0;  // bytes in the fresh pages
   bool may_log_ = true;
-  std::vector<Page> log_;
+  std::vector<Image::Page> log_;
   std::vector<Changes> logged_;  // in those pages, in ascending order
+
+  // The last part of a merge frees pages that have mostly been replaced.
+  bool is_merged_ = false;
+  std::vector<std::int64_t> to_move_;  // bytes, by page
+  std::int64_t all_to_move_ = 0;
+  std::size_t next_entry_ = 0;
 };
 
 Effort effort_of(const Changes& changes);
+// A plain copy of the piece, with the changes. Null if the piece is damaged.
+const std::byte* patched(const Coded& piece, std::size_t length, const Changes& changes,
+                         Buffer& spare, Effort& allowance);
 
 }  // namespace tidelock::protocol::checkpoint

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data/run.hpp"
+#include "protocol/checkpoint/codec.hpp"
 #include "protocol/disk/catalog.hpp"
 #include "wire/checkpoint.hpp"
 
@@ -156,6 +157,7 @@ struct Order {
   Listing listing;                 // of `keep`
   Listing next;                    // of the save that this is part of, if any. It names no `other`
   Stretch stretch = Stretch::everything();  // of the segment
+  std::uint64_t is_awaited = 0;             // a copy, by the restore of the rank at this store
 
   bool is_for_window() const { return verb == Verb::kFetch || verb == Verb::kCompare; }
 };
@@ -273,6 +275,7 @@ struct Pull {
   Shape shape{};
   Serial copy = 0;
   Stretch stretch = Stretch::everything();  // the pieces that meet it are sent
+  std::uint64_t is_awaited = 0;             // by a restore
 };
 
 // Tells the registrar that a repair's transfer must wait for its turn: see SendQueue.
@@ -288,14 +291,16 @@ struct Credit {
   std::uint32_t bytes = 0;  // none ends the transfer
 };
 
-// Followed by packed Changes.
+// Followed by packed Changes, or by the coded bytes of the whole piece at `offset`.
 struct Piece {
   static constexpr Topic kTopic = Topic::kPiece;
   Serial serial = 0;
   std::uint32_t segment = 0;
   std::uint16_t is_captured = 0;
-  std::uint16_t is_squeezed = 0;
-  std::uint64_t checksum = 0;  // of the packed Changes, if they are squeezed
+  std::uint8_t is_whole = 0;
+  Code code{};
+  std::int64_t offset = 0;
+  std::uint64_t checksum = 0;  // of what follows, if that is compressed
 };
 
 struct Last {

@@ -82,12 +82,15 @@ class Registrar : TermState {
   void continue_save();
   void refuse_save(Outcome outcome);
   std::optional<StoreId> holder_of_base(std::uint32_t segment);
-  void order_copy(std::uint32_t segment, Copy source, StoreId partner, std::optional<StoreId> last);
+  void order_copy(std::uint32_t segment, Copy source, StoreId partner, std::optional<StoreId> last,
+                  bool is_awaited = false);
   bool has_better_source(StoreId member, const Order& fetch) const;
   bool can_restore_without(const Holder& holder) const;
   void pass_over_silent_holders();
   bool has_better_partner(std::uint32_t segment, StoreId first, StoreId second) const;
-  void repair(std::uint32_t segment);
+  const Call* waiting_restore();
+  std::optional<StoreId> home_for(const Call* restore, std::uint32_t segment) const;
+  void repair(std::uint32_t segment, std::optional<StoreId> home);
   bool start_repair();
   void put_repair_off();
   void finish_repair();

@@ -331,7 +331,7 @@ void Registrar::continue_save() {
 
 // `last` has the second copy so far.
 void Registrar::order_copy(std::uint32_t segment, Copy source, StoreId partner,
-                           std::optional<StoreId> last) {
+                           std::optional<StoreId> last, bool is_awaited) {
   auto& [size, copies] = next_.segments[segment];
   copies[1] = {round_, partner};
   order(partner, {.verb = Verb::kCopy,
@@ -340,11 +340,35 @@ void Registrar::order_copy(std::uint32_t segment, Copy source, StoreId partner,
                   .source_copy = source.serial,
                   .source = source.store,
                   .is_optional = last && last != partner && !post_.layout.must_empty(*last),
-                  .changes_only = last == partner});
+                  .changes_only = last == partner,
+                  .is_awaited = is_awaited});
+}
+
+// The next call to be served, if that is a restore with as many members as there are segments.
+const Registrar::Call* Registrar::waiting_restore() {
+  std::erase_if(queue_, [&](CallId id) {
+    return !calls_.contains(id) || calls_.at(id).outcome != Outcome::kNone;
+  });
+  const Call* next = queue_.empty() ? nullptr : &calls_.at(queue_.front());
+  return next != nullptr && next->task == Task::kRestore && next->size == list_.segments.size()
+             ? next
+             : nullptr;
+}
+
+// A lost copy is best made again where a restore is about to need it, so that its bytes cross the
+// network once.
+std::optional<StoreId> Registrar::home_for(const Call* restore, std::uint32_t segment) const {
+  const Segment& listed = list_.segments[segment];
+  if (restore == nullptr || listed.surviving(post_) != 1) return std::nullopt;
+  const StoreId home = restore->members.at(segment).store;
+  const StoreId holder = listed.copies[listed.copies[0].survives(post_) ? 0 : 1].store;
+  const bool suits = home.machine != holder.machine && !full_.contains(home.machine) &&
+                     post_.layout.is_prompt(home) && !post_.layout.is_draining(home);
+  return suits ? std::optional(home) : std::nullopt;
 }
 
 // Makes a lost copy again, or moves one that is draining or could be further from the other.
-void Registrar::repair(std::uint32_t segment) {
+void Registrar::repair(std::uint32_t segment, std::optional<StoreId> home) {
   const Layout& layout = post_.layout;
   auto& [first, second] = next_.segments[segment].copies;
   if (!first.survives(post_) || (second.survives(post_) && layout.must_empty(first.store))) {
@@ -352,6 +376,7 @@ void Registrar::repair(std::uint32_t segment) {
   }
   const bool is_move = second.survives(post_);
   if (!is_move) second = {};
+  if (home) return order_copy(segment, first, *home, std::nullopt, true);
   if (is_move && layout.is_fittest(first.store, second.store)) return;
   const auto partner = layout.draw_partner(name_, first.store, segment + repairs_, full_);
   if (!partner || (is_move && !layout.is_worth_moving(first.store, second.store, *partner))) return;
@@ -363,8 +388,11 @@ bool Registrar::start_repair() {
   start_round(Phase::kRepairing);
   next_ = list_;
   sure_ = holders();
-  for (std::uint32_t i = 0; i < next_.segments.size(); ++i) repair(i);
+  const Call* restore = waiting_restore();
+  is_homing_ = restore != nullptr;
+  for (std::uint32_t i = 0; i < next_.segments.size(); ++i) repair(i, home_for(restore, i));
   if (awaited_.empty()) {
+    ahead_of_repair_ = 0;
     // Those that were passed over may have memory by then.
     if (!std::exchange(full_, {}).empty()) review_at_ = post_.now + timing::kCopyAgainAfter;
     phase_ = Phase::kIdle;
@@ -378,15 +406,27 @@ bool Registrar::start_repair() {
 
 void Registrar::receive(StoreId /*from*/, const Queued& queued) { queued_repair_ = queued.serial; }
 
-// After a machine's loss its many repairs take turns, and a group would wait for those of others.
+// A repair starts again for a restore that it could serve. And after a machine's loss its many
+// repairs take turns, so a group would wait for those of others. It waits only for its own bytes.
 void Registrar::put_repair_off() {
-  if (phase_ != Phase::kRepairing || queued_repair_ != round_ || ahead_of_repair_ != 0) return;
-  std::erase_if(queue_, [&](CallId id) {
-    return !calls_.contains(id) || calls_.at(id).outcome != Outcome::kNone;
-  });
-  if (awaited_.empty() || queue_.empty() || calls_.at(queue_.front()).task != Task::kRestore)
+  if (phase_ != Phase::kRepairing || ahead_of_repair_ != 0 || awaited_.empty()) return;
+  const Call* restore = waiting_restore();
+  if (restore == nullptr) return;
+  const auto goes_astray = [&](const auto& each) {
+    const auto& [store, segment] = each.first;
+    return each.second.verb == Verb::kCopy &&
+           home_for(restore, segment).value_or(store).machine != store.machine;
+  };
+  if (std::exchange(is_homing_, true) || std::ranges::none_of(awaited_, goes_astray)) {
+    if (queued_repair_ != round_) return;
+    ahead_of_repair_ = queue_.front();
+    std::erase_if(awaited_, [&](const auto& each) {
+      if (each.second.verb != Verb::kCopy || each.second.is_awaited != 0) return false;
+      next_.segments[each.first.second].copies[1] = {};
+      return true;
+    });
     return;
-  ahead_of_repair_ = queue_.front();
+  }
   awaited_.clear();
   next_ = {};
   phase_ = Phase::kIdle;
@@ -409,7 +449,7 @@ void Registrar::finish_repair() {
   if (doubt_the_rest()) return;
   commit(std::exchange(next_, {}));
   is_fresh_from_disk_ = false;
-  ahead_of_repair_ = 0;
+  if (waiting_restore() == nullptr || ahead_of_repair_ != queue_.front()) ahead_of_repair_ = 0;
   phase_ = Phase::kIdle;
 }
 

@@ -116,6 +116,7 @@ class TermState {
   std::set<MachineId> full_;    // had no memory for a copy, since they were last tried afresh
   Serial queued_repair_ = 0;    // the round of one that waits for its turn
   CallId ahead_of_repair_ = 0;  // a restore. Only one goes ahead, or they could put it off for ever
+  bool is_homing_ = false;      // the repair was planned for a restore that waits
   bool is_fresh_from_disk_ = false;  // so its having one copy is no news
 
   std::set<Holder> former_holders_;  // that await a save which is lost

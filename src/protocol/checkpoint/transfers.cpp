@@ -1,5 +1,4 @@
 // How segments move: from a window or a copy, to another store's draft or to its window.
-#include "data/squeeze.hpp"
 #include "protocol/checkpoint/copies.hpp"
 #include "protocol/disk/checksum.hpp"
 
@@ -9,7 +8,14 @@ namespace {
 using Shape = Pull::Shape;
 using Verb = Order::Verb;
 
-constexpr Effort kPerPieceCompared = 6000;
+// A piece that is much shorter than it stands for is still work for its receiver.
+constexpr std::size_t kLeastCharge = kPieceBytes / 16;
+
+// Each holds a piece for the length of one call.
+thread_local Buffer of_window;
+thread_local Buffer of_copy;
+thread_local Buffer of_base;
+thread_local std::vector<Patch> patches;
 
 // A load's fault maps the pages around it too, about a piece of them. A store's maps only one.
 void map_pages(Bytes piece) {
@@ -20,21 +26,22 @@ void map_pages(Bytes piece) {
 }
 
 // Null if the bytes cannot be had.
-const std::byte* read(Memory& memory, const Run& run, Buffer& spare) {
+const std::byte* read(Memory& memory, const Run& run) {
   if (memory.is_hole(run.offset, run.length)) return zeros();
   if (memory.base() != nullptr) return memory.base() + run.offset;
-  spare.resize(kPieceBytes);
-  return memory.read({&run, 1}, spare.data()) == Memory::Result::kDone ? spare.data() : nullptr;
+  of_window.resize(kPieceBytes);
+  return memory.read({&run, 1}, of_window.data()) == Memory::Result::kDone ? of_window.data()
+                                                                           : nullptr;
 }
 
-bool has(Memory& memory, std::int64_t offset, Bytes bytes, Buffer& spare) {
-  const std::byte* there = read(memory, {offset, std::ssize(bytes)}, spare);
+bool has(Memory& memory, std::int64_t offset, Bytes bytes) {
+  const std::byte* there = read(memory, {offset, std::ssize(bytes)});
   return there != nullptr && std::memcmp(bytes.data(), there, bytes.size()) == 0;
 }
 
 // Zeros that are there already are not written, since they may take no memory.
-bool write(Memory& memory, std::int64_t offset, Bytes bytes, Buffer& spare) {
-  if (std::memcmp(bytes.data(), zeros(), bytes.size()) == 0 && has(memory, offset, bytes, spare))
+bool write(Memory& memory, std::int64_t offset, Bytes bytes) {
+  if (std::memcmp(bytes.data(), zeros(), bytes.size()) == 0 && has(memory, offset, bytes))
     return true;
   if (memory.base() != nullptr) {
     map_pages({memory.base() + offset, bytes.size()});
@@ -45,18 +52,16 @@ bool write(Memory& memory, std::int64_t offset, Bytes bytes, Buffer& spare) {
   return memory.write({&run, 1}, bytes.data()).result == Memory::Result::kDone;
 }
 
-// For transfers that share their link with epochs. Returns the bytes that it has sent.
-std::size_t send_small(Post& post, StoreId to, const Name& name, Piece piece,
-                       const Changes& changes) {
-  thread_local Buffer plain;
-  thread_local Buffer coded;
-  plain.resize(changes.packed_bytes());
-  changes.pack(plain.data());
-  piece.is_squeezed = squeeze(plain.view(), coded) ? 1 : 0;
-  if (piece.is_squeezed != 0) piece.checksum = disk::checksum(plain.view());
-  const Bytes body = piece.is_squeezed != 0 ? coded.view() : plain.view();
-  std::ranges::copy(body, post.send(to, name, piece, body.size()));
-  return body.size();
+// None unless they are shorter than the piece. They last until the next call.
+std::optional<Changes> few_changes(const Coded& now, const Coded& before, const Run& piece,
+                                   Effort& allowance) {
+  const std::byte* later = now.decode(piece.length, of_copy, allowance);
+  const std::byte* earlier = before.decode(piece.length, of_base, allowance);
+  if (later == nullptr || earlier == nullptr) return std::nullopt;
+  compare(Bytes(later, piece.length), earlier, patches);
+  allowance -= piece.length / 8;
+  const Changes changes(piece.offset, patches, later);
+  return changes.packed_bytes() < now.bytes.size() ? std::optional(changes) : std::nullopt;
 }
 
 }  // namespace
@@ -71,8 +76,9 @@ void Copies::start_inflow(const Duty& duty) {
   const Shape shape = order.is_for_window()     ? Shape::kAll
                       : order.changes_only != 0 ? Shape::kChanges
                                                 : Shape::kAllButZeros;
-  post_.send(order.source, duty.name,
-             Pull{order.serial, order.segment, shape, order.source_copy, order.stretch});
+  post_.send(
+      order.source, duty.name,
+      Pull{order.serial, order.segment, shape, order.source_copy, order.stretch, order.is_awaited});
   inflows_.push_back(duty);
 }
 
@@ -93,44 +99,53 @@ void Copies::receive(StoreId from, const Name& name, const Piece& piece, Bytes p
   const auto inflow = find_inflow(from, name, piece.serial, piece.segment);
   if (inflow == inflows_.end()) return;
   if (piece.is_captured != 0) post_.host.note_background_save();
-  inflow->uncredited += packed.size();
-  if (piece.is_squeezed != 0) {
-    thread_local Buffer plain;
-    if (!unsqueeze(packed, wire::kMaxBodyBytes, plain) ||
-        disk::checksum(plain.view()) != piece.checksum)
-      return end_inflow(inflow, Outcome::kFault);
-    packed = plain.view();
-  }
-  const auto changes = Changes::unpack(packed, inflow->order.size);
-  const Outcome outcome = changes ? take(*inflow, *changes) : Outcome::kFault;
+  inflow->uncredited += std::max(packed.size(), kLeastCharge);
+  const Coded whole{piece.code, packed};
+  Effort unmetered = 0;  // the host bounds how many records a turn takes
+  const Outcome outcome = piece.is_whole == 0 ? take(*inflow, packed)
+                          : whole.is_compressed() && disk::checksum(packed) != piece.checksum
+                              ? Outcome::kFault
+                              : take(*inflow, piece.offset, whole, unmetered);
   if (outcome != Outcome::kNone) return end_inflow(inflow, outcome);
   if (inflow->uncredited < 2 * kPieceBytes) return;
   post_.send(from, name,
              Credit{piece.serial, inflow->order.segment, std::exchange(inflow->uncredited, 0)});
 }
 
-// Returns kNone unless the transfer must end.
-Outcome Copies::take(const Duty& inflow, const Changes& changes) {
-  if (inflow.order.verb == Verb::kCopy) {
+// These two return kNone unless the transfer must end.
+Outcome Copies::take(const Duty& inflow, Bytes packed_changes) {
+  const auto changes = Changes::unpack(packed_changes, inflow.order.size);
+  if (!changes || inflow.order.verb != Verb::kCopy) return Outcome::kFault;
+  Draft* draft = draft_for(inflow);
+  if (draft == nullptr || changes->offset() < draft->reached()) return Outcome::kAbandoned;
+  Effort unmetered = 0;
+  return draft->add(*changes, allocate_, unmetered);
+}
+
+Outcome Copies::take(const Duty& inflow, std::int64_t offset, const Coded& piece,
+                     Effort& allowance) {
+  const Order& order = inflow.order;
+  if (offset < 0 || offset >= order.size || offset % kPieceBytes != 0) return Outcome::kFault;
+  const std::int64_t length = std::min(kPieceBytes, order.size - offset);
+  if (!piece.suits(length)) return Outcome::kFault;
+  if (order.verb == Verb::kCopy) {
     Draft* draft = draft_for(inflow);
-    if (draft == nullptr || changes.offset() < draft->reached()) return Outcome::kAbandoned;
-    Effort unmetered = 0;  // the host bounds how many records a turn takes
-    return draft->add(changes, post_.host, unmetered) ? Outcome::kNone : Outcome::kNoMemory;
+    if (draft == nullptr || offset < draft->reached()) return Outcome::kAbandoned;
+    return draft->add(offset, piece, allocate_);
   }
-  const Stretch& wanted = inflow.order.stretch;
-  Memory* memory = calls_.memory_for(inflow.order.call, wanted);
+  Memory* memory = calls_.memory_for(order.call, order.stretch);
   if (memory == nullptr) return Outcome::kAbandoned;
-  const bool writes = inflow.order.verb == Verb::kFetch;
-  if (writes) calls_.note_written(inflow.order.call);
-  bool is_there = true;
-  changes.for_each([&](std::int64_t at, Bytes bytes) {
-    const Stretch part = wanted.within({at, at + std::ssize(bytes)});
-    if (part.empty()) return;
-    is_there &=
-        (writes ? write : has)(*memory, part.begin - wanted.begin,
-                               bytes.subspan(part.begin - at, part.end - part.begin), seen_);
-  });
-  return is_there ? Outcome::kNone : writes ? Outcome::kFault : Outcome::kWrongSize;
+  const Stretch part = order.stretch.within({offset, offset + length});
+  if (part.empty()) return Outcome::kNone;
+  const std::byte* plain = piece.decode(length, of_copy, allowance);
+  if (plain == nullptr) return Outcome::kFault;
+  allowance -= length / 8;
+  const Bytes bytes(plain + (part.begin - offset), part.end - part.begin);
+  const std::int64_t place = part.begin - order.stretch.begin;
+  if (order.verb == Verb::kCompare)
+    return has(*memory, place, bytes) ? Outcome::kNone : Outcome::kWrongSize;
+  calls_.note_written(order.call);
+  return write(*memory, place, bytes) ? Outcome::kNone : Outcome::kFault;
 }
 
 void Copies::receive(StoreId from, const Name& name, const Last& last) {
@@ -178,7 +193,8 @@ void Copies::receive(StoreId from, const Name& name, const Pull& pull) {
   const bool is_save = slot != nullptr && slot->drafted == pull.copy;
   if ((is_save && !slot->complete) || !post_.layout.is_prompt(from)) return;
   using enum SendQueue::Purpose;
-  const auto purpose = is_save ? kBackgroundSave : pull.shape == Shape::kAll ? kRestore : kRepair;
+  const bool is_awaited = pull.shape == Shape::kAll || pull.is_awaited != 0;
+  const auto purpose = is_save ? kBackgroundSave : is_awaited ? kRestore : kRepair;
   outflows_.back().turn = post_.host.send_queue().enter(post_.host, purpose);
   if (purpose == kRepair && !outflows_.back().may_send())
     post_.send(post_.registrar(name), name, Queued{pull.serial});
@@ -223,16 +239,13 @@ void Copies::send_pieces(Effort& allowance) {
   }
 }
 
-// Adds the next piece to the draft, and leaves its changes in `patches_`. Returns kNone if it has.
+// Adds the next piece to the draft. Returns kNone if it has.
 Outcome Copies::read_piece(Memory& window, Draft& draft, Effort& allowance) {
   const std::int64_t offset = draft.reached();
   const std::int64_t length = std::min(kPieceBytes, draft.size() - offset);
-  const std::byte* live = read(window, {offset, length}, piece_);
+  const std::byte* live = read(window, {offset, length});
   if (live == nullptr) return Outcome::kFault;
-  compare(Bytes(live, length), draft.before(offset), patches_);
-  allowance -= kPerPieceCompared;
-  const bool has_room = draft.add(Changes(offset, patches_, live), post_.host, allowance);
-  return has_room ? Outcome::kNone : Outcome::kNoMemory;
+  return draft.add(offset, Bytes(live, length), allocate_, allowance);
 }
 
 // Returns kNone unless the transfer is over. The window is read only into its store's own copy.
@@ -257,47 +270,60 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   }
   outflow.next += length;
 
-  const std::byte* compared = nullptr;  // what `patches_` are changes to
   if (own != nullptr && own->reached() == offset) {
-    compared = own->before(offset);
     const Outcome outcome = read_piece(*memory, *own, allowance);
     if (outcome != Outcome::kNone) return outcome;
   }
   if (outflow.duty) return Outcome::kNone;
 
   // The window may have changed by now, and later saves rely on the two copies being the same.
-  const std::byte* now = own ? own->piece(offset, piece_) : slot->image.at(offset);
-  const std::byte* before = pull.shape == Shape::kChanges ? slot->image.at(offset) : zeros();
-  if (pull.shape == Shape::kAll) {
-    patches_.assign(1, Patch{0, static_cast<std::uint32_t>(length)});
-  } else if (now == before) {
-    patches_.clear();
-    --allowance;
-  } else if (before != compared) {
-    compare(Bytes(now, length), before, patches_);
-    allowance -= kPerPieceCompared;
+  const Piece note{pull.serial, pull.segment, own != nullptr && slot->complete, 0, {}, offset};
+  Coded now = own ? own->at(offset) : slot->image.at(offset);
+  const Changes* logged = own ? own->logged(offset) : nullptr;
+  --allowance;
+  if (pull.shape == Shape::kChanges) {
+    const Coded before = slot->image.at(offset);
+    if (logged == nullptr && now.bytes.data() == before.bytes.data()) return Outcome::kNone;
+    const auto changes = logged != nullptr ? *logged
+                         : own->is_dense(offset)
+                             ? std::optional<Changes>()
+                             : few_changes(now, before, {offset, length}, allowance);
+    if (changes) {
+      send(outflow, note, *changes, allowance);
+      return Outcome::kNone;
+    }
+  } else if (logged != nullptr) {
+    now.bytes = {patched(now, length, *logged, of_base, allowance), now.bytes.size()};
+  } else if (pull.shape == Shape::kAllButZeros && now.code == Code::kZeros) {
+    return Outcome::kNone;
   }
-  if (patches_.empty()) return Outcome::kNone;
-  const Changes changes(offset, patches_, now);
-  allowance -= effort_of(changes);
-  if (outflow.to == post_.self) return take_own_piece(outflow, changes);
-  std::size_t bytes = changes.packed_bytes();
-  const Piece piece{pull.serial, pull.segment, own != nullptr && slot->complete};
-  if (outflow.turn != nullptr) {
-    bytes = send_small(post_, outflow.to, outflow.name, piece, changes);
-    allowance -= effort_of(changes);
-  } else {
-    changes.pack(post_.send(outflow.to, outflow.name, piece, bytes));
-  }
-  outflow.credit -= static_cast<std::int64_t>(bytes);
-  return Outcome::kNone;
+  return send(outflow, note, now, allowance);
 }
 
-// A record would cost a second copy. A failure reaches the inflow as the transfer's Last.
-Outcome Copies::take_own_piece(const Outflow& outflow, const Changes& changes) {
-  const auto inflow =
-      find_inflow(post_.self, outflow.name, outflow.pull.serial, outflow.pull.segment);
-  return inflow == inflows_.end() ? Outcome::kAbandoned : take(*inflow, changes);
+void Copies::send(Outflow& outflow, Piece note, const Changes& changes, Effort& allowance) {
+  if (changes.patches() == 0) return;
+  const std::size_t bytes = changes.packed_bytes();
+  changes.pack(post_.send(outflow.to, outflow.name, note, bytes));
+  allowance -= effort_of(changes);
+  outflow.credit -= static_cast<std::int64_t>(std::max(bytes, kLeastCharge));
+}
+
+// A record to this store would cost a second copy. A failure reaches the inflow as the transfer's
+// Last.
+Outcome Copies::send(Outflow& outflow, Piece note, const Coded& piece, Effort& allowance) {
+  if (outflow.to == post_.self) {
+    const auto inflow = find_inflow(post_.self, outflow.name, note.serial, note.segment);
+    return inflow == inflows_.end() ? Outcome::kAbandoned
+                                    : take(*inflow, note.offset, piece, allowance);
+  }
+  note.is_whole = 1;
+  note.code = piece.code;
+  if (piece.is_compressed()) note.checksum = disk::checksum(piece.bytes);
+  std::ranges::copy(piece.bytes, post_.send(outflow.to, outflow.name, note, piece.bytes.size()));
+  const auto charge = static_cast<std::int64_t>(std::max(piece.bytes.size(), kLeastCharge));
+  allowance -= charge / 8;
+  outflow.credit -= charge;
+  return Outcome::kNone;
 }
 
 }  // namespace tidelock::protocol::checkpoint

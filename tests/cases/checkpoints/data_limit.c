@@ -4,6 +4,8 @@
 #include <stdio.h>
 #include <string.h>
 
+#include "noise.h"
+
 int main(int argc, char** argv) {
   char* state;
   MPI_Win win;
@@ -15,7 +17,7 @@ int main(int argc, char** argv) {
   MPI_Barrier(MPI_COMM_WORLD);
   int restored = MPIX_Win_restore(win, "state", &step);
   fprintf(stderr, "restore=%d\n", restored);
-  memset(state, 1, 32 << 20);
+  fill_with_noise(state, 32 << 20);
   int saved = MPIX_Win_checkpoint(win, "state", 1);
   MPI_Win_free(&win);
   MPI_Finalize();

@@ -7,6 +7,8 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "noise.h"
+
 static long engine_mib(void) {
   char text[256];
   long kib = -1;
@@ -27,7 +29,7 @@ int main(int argc, char** argv) {
     MPI_Request request;
     MPI_Aint bytes = (step < 3 || argc > 1 ? 128 : 1) << 20;
     MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &state, &win);
-    memset(state, step, bytes);
+    fill_with_noise(state, bytes);
     MPIX_Win_icheckpoint(win, "tide", step, &request);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
     MPI_Win_free(&win);

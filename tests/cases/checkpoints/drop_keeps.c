@@ -9,6 +9,8 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "noise.h"
+
 /* Of all the processes of this stand-in machine, which is one process group. */
 static long private_mib(void) {
   long total = 0, kib;
@@ -34,7 +36,7 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &state, &win);
-  memset(state, 1, bytes);
+  fill_with_noise(state, bytes);
   long before = private_mib();
   for (int n = 0; n < names; n++)
     snprintf(name, sizeof name, "state-%d", n), MPIX_Win_checkpoint(win, name, n);

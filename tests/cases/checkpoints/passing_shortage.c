@@ -5,6 +5,8 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "noise.h"
+
 int main(int argc, char** argv) {
   int rank;
   char* state;
@@ -17,7 +19,8 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, MPI_COMM_SELF, &state, &win);
   if (rank == 0) {
-    memset(state, 1, bytes);
+    fill_with_noise(state, bytes);
+    state[bytes - 1] = 1;
     MPIX_Win_checkpoint(win, "state", 1);
   }
   MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);

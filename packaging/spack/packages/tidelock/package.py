@@ -37,6 +37,7 @@ class Tidelock(CMakePackage):
     depends_on("nlohmann-json@3.10:", type="build")
     depends_on("xxhash@0.8:", type="build")
     depends_on("libsodium")
+    depends_on("lz4")
 
     requires("platform=linux")
     conflicts("%gcc@:10")

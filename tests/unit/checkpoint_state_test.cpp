@@ -1,0 +1,199 @@
+// What the State calls need of the stores, and copies that are compressed.
+#include "protocol/checkpoint/pacer.hpp"
+#include "unit/checkpoint_story.hpp"
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+Fault fault_of(int seed) { return static_cast<Fault>(seed % 3); }
+
+// Stretches of zeros, smooth numbers, repeats and noise, with some changes of every density.
+void change_at_random(Story& story, Contents& bytes) {
+  const std::size_t words = bytes.size() / 8;
+  for (std::uint64_t left = story.below(6); left > 0; --left) {
+    const std::uint64_t kind = story.below(4);
+    const std::uint64_t salt = story.below(1000);
+    const std::size_t first = story.below(words);
+    const std::size_t apart = story.below(3) == 0 ? 1 + story.below(5000) : 1;
+    const std::size_t end = std::min(words, first + (std::size_t{1} << story.below(18)));
+    for (std::size_t i = first; i < end; i += apart) {
+      const std::array<std::uint64_t, 4> values{0, i * i + salt, tidelock::scramble(i % 50 + salt),
+                                                tidelock::scramble(i + salt)};
+      std::memcpy(&bytes[8 * i], &values[kind], 8);
+    }
+  }
+}
+
+TEST(CheckpointCodes, KeepEveryByteThroughChangesAndLosses) {
+  for (int seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, 8, 1, {900'003});
+    Contents bytes(story.sizes[0]);
+    for (int step = 0; step < 12; ++step) {
+      change_at_random(story, bytes);
+      const Rank saver = story.group(0)[0];
+      ModelCall& save = story.call(Task::kSave, {saver}, {bytes}, step);
+      save.in_background = story.below(2) == 0;
+      ASSERT_EQ(story.finish(save), Outcome::kDone);
+      EXPECT_LE(7 * story.memory(), 2 * 8 * story.bytes());
+      if (step % 4 == 3) story.crash(saver);
+      const ModelCall& restore = story.restore(static_cast<Rank>(story.below(8)));
+      ASSERT_EQ(story.finish(restore), Outcome::kDone);
+      ASSERT_TRUE(restore.members[0].window->bytes == bytes) << "step " << step;
+    }
+  }
+}
+
+TEST(CheckpointCodes, LeaveOneWholeSaveWheneverAFaultStrikes) {
+  for (int seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, 5, 1, {140'000, 3000});
+    story.is_incompressible = false;
+    story.saves_in_background = seed % 2 == 0;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    EXPECT_LT(story.memory(), story.bytes());
+    ModelCall& save = story.save(2);
+    story.run(seed / 3);
+    story.strike(fault_of(seed), static_cast<MachineId>(story.below(5)), &save);
+    const bool is_saved = story.finish(save) == Outcome::kDone;
+    const std::int64_t step = story.settled_step();
+    ASSERT_TRUE(step == 2 || (step == 1 && !is_saved));
+  }
+}
+
+TEST(CheckpointCodes, CopyOnePieceForOneChangedByte) {
+  Story story(1, 2, 1, {3 * kExtentBytes});
+  story.saves_in_background = true;
+  ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+  for (const MachineId machine : {0, 1}) story.limit_memory(machine, story.bytes() + kPieceBytes);
+  Contents bytes = story.all_at(1)[0];
+  bytes[kExtentBytes] ^= std::byte{1};
+  ModelCall& save = story.call(Task::kSave, {0}, {bytes}, 2);
+  save.in_background = true;
+  story.bytes_between_machines = 0;
+  EXPECT_EQ(story.finish(save), Outcome::kDone);
+  EXPECT_LT(story.bytes_between_machines, 20'000);
+}
+
+TEST(CheckpointRestores, AreTheRepairSoThatLostBytesTravelOnce) {
+  for (int seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, 8, 2, {1'000'000, 1'000'000});
+    story.has_slow_paths = false;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    story.stores_work = false;
+    story.crash(0);
+    story.run();
+    const ModelCall& restore = story.restore(2 * (2 + seed % 2 * 4));
+    story.run();
+    story.stores_work = true;
+    story.bytes_between_machines = 0;
+    ASSERT_EQ(story.finish(restore), Outcome::kDone);
+    EXPECT_TRUE(story.holds(restore, 1));
+    EXPECT_LT(story.bytes_between_machines, story.bytes() * 11 / 10);
+    EXPECT_EQ(story.settled_step(), 1);
+  }
+}
+
+TEST(CheckpointRestores, WriteNothingUnlessEveryMemberHasItsExcerpt) {
+  for (int seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, 6, 1, {100'000, 100'000});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    const bool fits = seed % 2 == 0;
+    std::vector<Contents> before = story.all_at(1);
+    before[0][70'000] ^= std::byte{1};
+    before[1][fits ? 70'000 : 69'999] ^= std::byte{1};
+    ModelCall& restore = story.call(Task::kRestore, {4, 5}, before);
+    restore.excerpt.length = 70'000;
+    story.run(seed / 3);
+    story.strike(fault_of(seed), static_cast<MachineId>(story.below(4)), &restore);
+    ASSERT_EQ(story.finish(restore), fits ? Outcome::kDone : Outcome::kWrongSize);
+    const std::vector<Contents> after = fits ? story.all_at(1) : before;
+    for (const int i : {0, 1}) {
+      EXPECT_TRUE(restore.members[i].window->bytes == after[i]);
+      EXPECT_EQ(restore.members[i].result.facts.misfit, fits ? 0U : 1U);
+    }
+  }
+}
+
+TEST(CheckpointRestores, TellALostSaveFromNone) {
+  Story story(1, 8, 1, {700});
+  while (story.registrar(0) % 4 == 0)
+    story.name.bytes[0] = static_cast<char>('a' + story.below(26));
+  const ModelCall& early = story.restore(1);
+  ASSERT_EQ(story.finish(early), Outcome::kMissing);
+  EXPECT_EQ(early.members[0].result.facts.is_lost, 0U);
+  ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+  for (const MachineId holder : {0, 4}) story.crash(holder);
+  const ModelCall& late = story.restore(1);
+  ASSERT_EQ(story.finish(late), Outcome::kMissing);
+  EXPECT_EQ(late.members[0].result.facts.is_lost, 1U);
+}
+
+TEST(CheckpointReads, GiveTheirBytesOfOneSaveWheneverAFaultStrikes) {
+  for (int seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, 6, 1, {700, 200'000});
+    story.is_incompressible = seed % 2 == 0;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    const auto offset = static_cast<std::int64_t>(story.below(100'000));
+    ModelCall& read = story.call(Task::kRead, {5}, {Contents(100'000)});
+    read.excerpt = {.segment = 1, .offset = offset, .length = 100'000};
+    story.save(2);
+    story.run(seed / 3);
+    story.strike(fault_of(seed), static_cast<MachineId>(story.below(5)), nullptr);
+    ASSERT_EQ(story.finish(read), Outcome::kDone);
+    EXPECT_TRUE(std::ranges::equal(read.members[0].window->bytes,
+                                   Bytes(story.all_at(read.step)[1]).subspan(offset, 100'000)));
+
+    ASSERT_EQ(story.finish(story.save(3)), Outcome::kDone);
+    ModelCall& late = story.call(Task::kRead, {5}, {Contents(1)});
+    late.excerpt = {.edition = read.members[0].result.facts.edition, .length = 1};
+    ASSERT_EQ(story.finish(late), Outcome::kReplaced);
+  }
+}
+
+TEST(CheckpointPacer, SavesMoreOftenAfterLossesAndLessOftenIfThatCostsMore) {
+  Pacer pacer(-1s, 0s, [](std::size_t) { return true; });
+  const auto seconds = [&](Time pause, std::uint64_t machines) {
+    const Time interval = pacer.advise(0, {0, pause.count(), machines}, 540s).value();
+    return std::chrono::round<std::chrono::seconds>(interval).count();
+  };
+  pacer.count_machines(16, 0);
+  EXPECT_EQ(seconds(1s, 16), 91);
+  EXPECT_EQ(seconds(1s, 4), 182);
+  EXPECT_EQ(seconds(100s, 1), 600);
+  pacer.count_machines(16, 12);
+  EXPECT_EQ(seconds(1s, 16), 10);
+  pacer.save_began(0);
+  pacer.note_work(0, 3s);
+  pacer.save_ended(0, true);
+  EXPECT_EQ(seconds(1s, 16), 20);
+}
+
+TEST(CheckpointPacer, GivesGroupsTurnsOnlyWhileMemoryIsShort) {
+  Pacer pacer(-1s, 0s, [](std::size_t bytes) { return bytes <= 500; });
+  EXPECT_TRUE(pacer.reserve(0, 1, {100}));
+  EXPECT_TRUE(pacer.reserve(1, 2, {100}));
+  EXPECT_FALSE(pacer.reserve(2, 3, {100}));
+  pacer.save_ended(0, true);
+  pacer.rank_ended(1);
+  for (const Rank rank : {2, 3, 4}) EXPECT_TRUE(pacer.reserve(rank, 3, {100}));
+}
+
+TEST(CheckpointPacer, IsAnsweredOnlyByASaveThatBeganAfterItAsked) {
+  Pacer pacer(60s, 0s, [](std::size_t) { return true; });
+  pacer.save_began(0);
+  pacer.ask_to_save(0);
+  for (const bool is_done : {true, false, true}) {
+    EXPECT_TRUE(pacer.owes_save(0) && !pacer.advise(0, {}, 0s));
+    pacer.save_ended(0, is_done);
+    pacer.save_began(0);
+  }
+  EXPECT_FALSE(pacer.owes_save(0));
+  EXPECT_EQ(pacer.advise(0, {}, 0s), 60s);
+}
+
+}  // namespace
+}  // namespace tidelock::protocol::checkpoint
