@@ -1,4 +1,6 @@
 // Which offers are saved, and what the others cost.
+#include <sys/resource.h>
+
 #include <algorithm>
 
 #include "state/model.hpp"
@@ -9,6 +11,12 @@ namespace {
 bool at_any_rank(bool holds) {
   CHECK_MPI(MPI_Allreduce(MPI_IN_PLACE, &holds, 1, MPI_CXX_BOOL, MPI_LOR, MPI_COMM_WORLD));
   return holds;
+}
+
+// Leaves this rank's engine that much for copies, beyond the 32 MiB that it never takes.
+void limit_engine(rlim_t mib) {
+  const rlimit limit{(memory_kib(getppid(), "VmData") << 10) + ((32 + mib) << 20), RLIM_INFINITY};
+  CHECK(prlimit(getppid(), RLIMIT_DATA, &limit, nullptr) == 0);
 }
 
 }  // namespace
@@ -42,7 +50,7 @@ CASE(an_offered_save_needs_no_further_call) {
 }
 
 CASE(the_last_offer_is_followed_by_the_end) {
-  Model model(500'000);
+  Model model(static_cast<std::size_t>(number("words", 500'000)));
   for (int step = 1; step <= 3; ++step) {
     model.set(step);
     CHECK_MPI(MPIX_State_offer(MPI_COMM_WORLD, "run", step));
@@ -50,7 +58,7 @@ CASE(the_last_offer_is_followed_by_the_end) {
 }
 
 CASE(a_later_job_goes_on) {
-  Model model(500'000);
+  Model model(static_cast<std::size_t>(number("words", 500'000)));
   CHECK_EQ(restore("run"), 3);
   model.check(3);
 }
@@ -65,6 +73,52 @@ CASE(a_later_job_of_another_size_reads_it) {
     CHECK(step == 3 && bytes == std::ssize(words) * 8);
     for (std::size_t i = 0; i < words.size(); ++i) CHECK(words[i] == value_at(rank, 3, 1, i));
   }
+}
+
+// These two run on one machine, with --checkpoint-every 0, and have 48 MiB for each rank.
+CASE(an_offer_that_finds_no_memory_leaves_the_last_save) {
+  Model model(2 << 20);
+  model.set(1);
+  CHECK_MPI(MPIX_State_save(MPI_COMM_WORLD, "run", 1));
+  if (me == 0) limit_engine(16);
+  model.set(2);
+  CHECK_MPI(MPIX_State_offer(MPI_COMM_WORLD, "run", 2));
+  CHECK_EQ(restore("run"), 1);
+  if (me == 0) limit_engine(1000);
+  model.set(3);
+  CHECK_MPI(MPIX_State_offer(MPI_COMM_WORLD, "run", 3));
+  CHECK_EQ(restore("run"), 3);
+  model.check(3);
+}
+
+CASE(groups_take_turns_where_memory_is_short) {
+  Model model(2 << 20);
+  const std::string name = "rank " + std::to_string(me);
+  model.set(0);
+  CHECK_MPI(MPIX_State_save(MPI_COMM_SELF, name.c_str(), 0));
+  barrier();
+  if (me == 0) limit_engine(140);
+  model.set(1);
+  barrier();
+  while (saved_step(name.c_str()) != 1) CHECK_MPI(MPIX_State_offer(MPI_COMM_SELF, name.c_str(), 1));
+  CHECK_EQ(restore(name.c_str(), MPI_COMM_SELF), 1);
+  model.check(1);
+}
+
+// The test crashes the machines of both copies at once.
+CASE(a_save_that_was_lost_is_not_taken_for_none) {
+  Model model(100);
+  model.set(1);
+  if (me == 0) CHECK_MPI(MPIX_State_save(MPI_COMM_SELF, "run", 1));
+  announce_ready();
+  for (const int holder : {0, ranks / 2}) {
+    if (me == holder) pause();
+  }
+  for (const int holder : {0, ranks / 2})
+    CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_INT, holder, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE), MPIX_ERR_PROC_FAILED);
+  CHECK_EQ(restore("run", MPI_COMM_SELF), MPIX_STEP_LOST);
+  CHECK_EQ(restore("other", MPI_COMM_SELF), MPIX_STEP_NONE);
+  model.check(1);
 }
 
 // The median of batches, which a busy host cannot move.

@@ -1,8 +1,11 @@
 import json
+import shutil
+from pathlib import Path
 
 import pytest
 
 from harness.cases import everyone, passed
+from harness.faults import Job
 from harness.process import eventually
 
 EVERY_OFFER = ["--checkpoint-every", 0]
@@ -40,6 +43,36 @@ def test_later_jobs_go_on_from_the_last_offer(mpi, tmp_path):
     ]:
         result = mpi.run("state/offers", *words, ranks=ranks, machines=2, options=options)
         assert passed(result) == everyone(ranks)
+
+
+@pytest.mark.unsanitized
+def test_an_offer_that_finds_no_memory_is_reported_and_ends_nothing(mpi):
+    case = "an_offer_that_finds_no_memory_leaves_the_last_save"
+    job = mpi.start("state/offers", case, options=EVERY_OFFER)
+    result = job.wait()
+    assert passed(result) == [0, 1] and "short of memory" in result.stderr
+    assert [event["step"] for event in events(job, "checkpoint_put_off")] == [2]
+
+
+@pytest.mark.unsanitized
+def test_groups_take_turns_where_memory_is_short(mpi):
+    case = "groups_take_turns_where_memory_is_short"
+    job = mpi.start("state/offers", case, ranks=6, options=EVERY_OFFER)
+    assert passed(job.wait()) == everyone(6) and not events(job, "checkpoint_put_off")
+
+
+def test_a_save_that_was_lost_is_not_taken_for_none(mpi):
+    case = "a_save_that_was_lost_is_not_taken_for_none"
+    job = Job(mpi, "state/offers", case, ranks=6, machines=6)
+    job.strike("freeze", 0, 3)
+    job.strike("crash", 0, 3)
+    assert passed(job.processes[0].wait()) == [1, 2, 4, 5]
+
+
+def test_the_first_format_of_a_saved_state_still_opens(mpi, tmp_path):
+    folder = shutil.copytree(Path(__file__).with_name("sample-1"), tmp_path / "saves")
+    words = ["a_later_job_goes_on", "words=20"]
+    assert passed(mpi.run("state/offers", *words, options=["--checkpoint-dir", folder])) == [0, 1]
 
 
 @pytest.mark.unsanitized
