@@ -275,6 +275,15 @@ CASE(a_waiting_taker_hears_of_its_own_loss) {
   signal_to(0);
 }
 
+// Rank 0 is held in its take until rank 2 has died, and rank 1 has given up and is finalizing.
+CASE(a_rank_leaves_before_its_take_has_a_task) {
+  announce_ready();
+  MPI_Count task = 0;
+  const int code = MPIX_Queue_take(MPI_COMM_WORLD, kName, tasks(), sizeof(long), &task);
+  if (me == 0) return work_off(MPI_COMM_SELF);
+  CHECK_CLASS(code, MPIX_ERR_PROC_FAILED);
+}
+
 // The taker of the last task loses a rank, so it may not have done that.
 CASE(the_last_task_counts_only_for_its_whole_taker) {
   CHECK_EQ(take(), MPIX_TASK_LAST);
@@ -406,6 +415,24 @@ CASE(threads_share_a_queue) {
   while (result_of(tasks() - 1) == -1) continue;
   done(0, MPI_COMM_SELF);
   signal_to(0);
+}
+
+CASE(other_windows_stay_patient) {
+  work_off(MPI_COMM_SELF);
+  MPI_Win win = MPI_WIN_NULL;
+  int* cell = nullptr;
+  MPI_Win_allocate(sizeof *cell, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &cell, &win);
+  if (me == 0) await_signal(1);
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win);
+  if (me == 1) {
+    MPI_Put(&me, 1, MPI_INT, 0, 0, 1, MPI_INT, win);
+    MPI_Win_flush(0, win);
+    signal_to(0);
+    printf("holder %d\n", getpid());
+    raise(SIGSTOP);
+  }
+  MPI_Win_unlock(0, win);
+  MPI_Win_free(&win);
 }
 
 // Each attempt dies, after it has finished so many tasks.

@@ -1,9 +1,12 @@
 """A queue in a checkpoint folder, and the jobs that go on with it."""
 
 import re
+import shutil
 
 import pytest
 
+from harness.cases import TESTS
+from harness.process import eventually
 from launch.support import Tool
 from queues.support import LAST, PROGRAM, UNFINISHED, await_takes, takes, tasks_taken, teams
 
@@ -66,4 +69,27 @@ def test_a_checkpoint_stays_on_disk_until_its_result_is_there(mpi, points, run, 
     job.kill()
     later = run("saves_each_task", ranks=1).stdout
     assert "task 0 from step -1" not in later and "task 1 from step -1" in later
+    assert names(mpi, folder) == set()
+
+
+def test_the_sample_of_version_1_opens(run, folder):
+    shutil.copytree(TESTS / "queues/sample-1", folder)
+    later = run("works", "tasks=71").stdout  # whose last task checks every result
+    assert [take.task for take in takes(later)] == [*range(66, 71), LAST]
+
+
+def test_a_disk_that_hangs_holds_up_no_task(mpi, points, folder, tmp_path, monkeypatch):
+    gate = tmp_path / "stuck"
+    monkeypatch.setenv("LD_PRELOAD", str(mpi.program("preload/libstuck_sync.so")), prepend=":")
+    monkeypatch.setenv("STUCK_WHILE", str(gate))
+    first, recorded = points.hold("queue_recording"), points.watch("queue_recorded")
+    options = teams(2, "--checkpoint-dir", folder)
+    job = mpi.start(PROGRAM, "saves_each_task", machines=3, options=options)
+    first.wait()
+    gate.touch()
+    first.release()
+    recorded.wait(4)
+    eventually(lambda: gate.stat().st_size > 0)
+    gate.unlink()
+    job.wait()
     assert names(mpi, folder) == set()

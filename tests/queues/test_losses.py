@@ -2,13 +2,14 @@
 
 import re
 import signal
+import time
 from collections import Counter
 
 import pytest
 
 from harness.cases import passed
 from harness.faults import deliver
-from harness.process import eventually
+from harness.process import eventually, state
 from queues.support import (
     LAST,
     PROGRAM,
@@ -47,6 +48,16 @@ def test_a_waiting_taker_hears_of_its_own_loss(mpi, points):
     waits.wait()
     assert not deliver(signal.SIGKILL, [int(job.wait_for(r"^rank 2 is process (\d+) ")[1])])
     assert passed(job.wait()) == [0, 1]
+
+
+def test_a_rank_that_leaves_before_its_take_has_a_task_does_not_hold_it(mpi, points):
+    drawn, left = points.hold("queue_drawn"), points.watch("queues_left")
+    job = mpi.start(PROGRAM, "a_rank_leaves_before_its_take_has_a_task", ranks=3, machines=3)
+    drawn.wait()
+    assert not deliver(signal.SIGKILL, [int(job.wait_for(r"^rank 2 is process (\d+) ")[1])])
+    left.wait()
+    drawn.release()
+    assert tasks_taken(job.wait().stdout) == each_once(4)
 
 
 def test_the_last_task_counts_only_for_its_whole_taker(mpi):
@@ -159,3 +170,28 @@ def test_a_finished_task_starts_the_count_of_restarts_again(mpi):
     layout = {"ranks": 1, "options": teams(1, "--max-restarts", 1)}
     mpi.run(PROGRAM, "dies_again_and_again", "after=1", "tasks=5", **layout)
     assert mpi.run(PROGRAM, "dies_again_and_again", **layout, check=False).returncode == 137
+
+
+def test_members_of_an_ensemble_share_a_queue(mpi, tmp_path):
+    """Members are of different families, so their ranks get no news of each other."""
+    options = ["--state", tmp_path / "state", "--members", 2, "-n", 1, "--machines", 2]
+    words = [mpi.program(PROGRAM), "works", "tasks=1", f"cues={tmp_path}"]
+    job = mpi.spawn(mpi.build / "bin/tidelock", "ensemble", *options, "--", *words)
+
+    def all_takes():
+        return takes("".join(path.read_text() for path in tmp_path.glob("state/*/[0-9]/stdout")))
+
+    eventually(all_takes, story=lambda: job.output)[0].kill()
+    eventually(lambda: len(all_takes()) == 2, story=lambda: job.output)
+    (tmp_path / "all").touch()
+    job.wait()
+    assert sorted(take.task for take in all_takes()) == [LAST, 0, 0]
+
+
+def test_other_windows_still_wait_out_a_pause(mpi):
+    job = mpi.start(PROGRAM, "other_windows_stay_patient", "errors=fatal", machines=2)
+    holder = int(job.wait_for(r"^holder (\d+)\n")[1])
+    eventually(lambda: state(holder) == "T")
+    time.sleep(4)  # longer than a lock is left to a paused holder in a job that handles errors
+    assert not deliver(signal.SIGCONT, [holder])
+    assert passed(job.wait()) == [0, 1]

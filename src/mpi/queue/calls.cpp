@@ -6,6 +6,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/comm/comm.hpp"
+#include "mpi/core/error_codes.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/port/teams.hpp"
@@ -123,30 +124,32 @@ void take_for(Comm& comm, Queue& queue, Client::Past past, const Layout& layout,
   outcome.task = *task;
 }
 
-Task take(Comm& comm, const char* name, const Layout& layout) {
-  const Wish wish = meet(comm, [&](Wish& own) {
-    const Queue& queue = Queue::named(name);
-    check_sizes(layout);
-    queue.settle_saves(true);
-    own = {.name = wire::CheckpointName::of(name), .numbers = {layout.tasks, layout.result_bytes}};
-    own.any_seated = queue.is_seated;
-    own.any_holds = queue.held == Client::kLast;
-    own.all_hold = own.any_holds && queue.taker->compare(*comm.group) != MPI_UNEQUAL;
-  });
+Client::Past past_of(const Wish& wish) {
   // Without teams, a taker that has lost a rank meanwhile may not have done the last task.
-  const bool had_last = port::team_count() > 0 ? wish.any_holds : wish.all_hold;
-  const Client::Past past = had_last          ? Client::Past::kHadLast
-                            : wish.any_seated ? Client::Past::kSeated
-                                              : Client::Past::kUnseated;
-  Queue& queue = Queue::named(name);
+  if (port::team_count() > 0 ? wish.any_holds : wish.all_hold) return Client::Past::kHadLast;
+  return wish.any_seated ? Client::Past::kSeated : Client::Past::kUnseated;
+}
+
+Task take(Comm& comm, const char* name, const Layout& layout) {
+  Queue* queue = nullptr;
   try {
+    const Wish wish = meet(comm, [&](Wish& own) {
+      queue = &Queue::named(name);
+      check_sizes(layout);
+      queue->settle_saves(true);
+      own = {.name = wire::CheckpointName::of(name), .numbers = {layout.tasks, layout.result_bytes}};
+      own.any_seated = queue->is_seated;
+      own.any_holds = queue->held == Client::kLast;
+      own.all_hold = own.any_holds && queue->taker->compare(*comm.group) != MPI_UNEQUAL;
+    });
     const Outcome outcome =
-        act_for_all(comm, [&](Outcome& own) { take_for(comm, queue, past, layout, own); });
+        act_for_all(comm, [&](Outcome& own) { take_for(comm, *queue, past_of(wish), layout, own); });
     outcome.check();
-    queue.note_taken(outcome.task, comm.group, outcome.has_taken_over);
+    queue->note_taken(outcome.task, comm.group, outcome.has_taken_over);
     return outcome.task;
   } catch (const Error& error) {
-    if (error.error_class() != MPI_ERR_ARG) queue.note_taken(std::nullopt, comm.group, false);
+    if (queue != nullptr && is_fault_class(error.error_class()))
+      queue->note_taken(std::nullopt, comm.group, false);
     throw;
   }
 }

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "base/point.hpp"
 #include "mpi/checkpoint/joint_call.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/port/port.hpp"
@@ -64,6 +65,7 @@ void Queue::settle_saves(bool are_wanted) const {
 }
 
 void Queue::note_taken(std::optional<Task> task, GroupPtr by, bool may_have_checkpoint) {
+  has_missed_take_ |= !task;
   has_ended = task == Client::kNone;
   if (has_ended && held == Client::kLast && port::team_count() > 0) return;  // until its team ends
   if (held >= 0) given_up_.insert(*held);
@@ -112,6 +114,9 @@ void Queue::leave_all() {
       if (queue.use(false, std::mem_fn(&Client::finish))) queue.connection_->host.close();
     });
   }
+  point("queues_left");
+  if (std::ranges::any_of(queues, [](const auto& each) { return each.second.has_missed_take_; }))
+    announce_leaving();
 }
 
 }  // namespace tidelock::mpi::queue

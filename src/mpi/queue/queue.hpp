@@ -61,6 +61,7 @@ class Queue {
   std::uint64_t turns_begun_ = 0;  // by threads, which are served in order
   std::uint64_t turns_ended_ = 0;
   std::set<Task> given_up_;
+  bool has_missed_take_ = false;  // so that take's first rank may still be at work
 };
 
 }  // namespace tidelock::mpi::queue

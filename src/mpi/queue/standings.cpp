@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mpi/port/channel.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/teams.hpp"
 #include "mpi/port/worlds.hpp"
@@ -41,8 +42,9 @@ Word digest_of_forfeits() {
 Standing standing_of(Rank rank) {
   const wire::WorldFate fate = port::end_of_world(rank);
   if (!has_teams()) {
-    const bool has_failed = rank < port::ranks_so_far() && port::failed(rank);
-    return has_failed || fate != wire::WorldFate::kRunning ? Standing::kGone : Standing::kLive;
+    const bool has_left = rank < port::ranks_so_far() &&
+                          (port::failed(rank) || port::written_fate(rank, wire::Fate::kFinalized) != 0);
+    return has_left || fate != wire::WorldFate::kRunning ? Standing::kGone : Standing::kLive;
   }
   if (fate == wire::WorldFate::kRunning) return Standing::kLive;
   if (fate == wire::WorldFate::kSucceeded) return Standing::kSucceeded;
@@ -68,6 +70,10 @@ protocol::queue::Taker taker_of(const std::vector<Rank>& ranks) {
   for (const Rank rank : ranks) taker.push_back({rank + shift, rank});
   std::ranges::sort(taker);
   return taker;
+}
+
+void announce_leaving() {
+  if (!has_teams()) port::tell_engine(wire::RankNews{wire::RankNews::kFinalized, port::my_rank(), 1});
 }
 
 bool has_forerunner() { return has_teams() && port::attempt_of(port::my_rank()).number > 1; }

@@ -74,6 +74,7 @@ std::optional<Task> Client::search(const Taker& taker) {
       release(taker);  // or two parts of a former taker could each leave its task to the other
     } else {
       watched_ = survey.undone_from(static_cast<Task>(scramble(self_.rank) % (header_.tasks + 1)));
+      awaited_ = findings.holders;
       return self_.has_teams ? std::optional(kNone) : std::nullopt;
     }
   }
@@ -149,8 +150,9 @@ bool Client::has_news() {
   Epoch epoch{get(0, header_)};
   if (watched_) epoch.push_back(get(layout().done_mask(*watched_), done));
   complete(host_, epoch);
+  const auto lives = [this](Rank rank) { return host_.standing(rank) == Standing::kLive; };
   return header_.has_last_counted != 0 || header_.releases != calm_.releases ||
-         (watched_ && (done & Masks::bit_of(*watched_)) != 0) || has_losses_changed();
+         (watched_ && (done & Masks::bit_of(*watched_)) != 0) || !std::ranges::all_of(awaited_, lives);
 }
 
 const Header& Client::header_with(Task task) {

@@ -78,7 +78,9 @@ class Client {
   Header header_;  // as last read
   Calm calm_;
   std::optional<Task> ticket_;   // drawn, and not yet tried
-  std::optional<Task> watched_;  // by a taker that waits
+  // A taker that waits watches one undone task, and the ranks that hold any.
+  std::optional<Task> watched_;
+  std::vector<Rank> awaited_;
   Word claims_ = 0;
   Task claimed_ = kNone;  // last
   Stamp claim_;

@@ -116,11 +116,15 @@ Survey::Findings Survey::findings_for(const Taker& taker, Host& host) const {
         is_own ? Right::kOwn
                : right_against(host.standing(seats_[number].rank()), task == layout_.last());
     rights[task] = std::max(rights[task], right);
+    if (right == Right::kHeld) findings.holders.push_back(seats_[number].rank());
   }
   Right best = Right::kUnclaimed;
   for (const auto& [task, right] : rights) {
     if (right < best || right == Right::kHeld || right == Right::kReserved) continue;
-    if (is_being_recorded(stamp(task).value_or(Stamp{}), header_.job, host)) continue;
+    if (is_being_recorded(stamp(task).value_or(Stamp{}), header_.job, host)) {
+      findings.holders.push_back(stamp(task)->rank());
+      continue;
+    }
     if (std::exchange(best, right) < right) findings.free.clear();
     findings.free.push_back(task);
   }

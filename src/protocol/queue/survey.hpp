@@ -15,6 +15,7 @@ class Survey {
     // The undone tasks that the taker has most right to, in order. A task that was drawn and never
     // handed out counts only once no new one is left, since its drawer is likely to claim it.
     std::vector<Task> free;
+    std::vector<Rank> holders;  // that live, of the undone tasks
     bool is_seated = false;  // some seat of the taker's is not empty
   };
 
