@@ -137,13 +137,14 @@ Task take(Comm& comm, const char* name, const Layout& layout) {
       queue = &Queue::named(name);
       check_sizes(layout);
       queue->settle_saves(true);
-      own = {.name = wire::CheckpointName::of(name), .numbers = {layout.tasks, layout.result_bytes}};
+      own = {.name = wire::CheckpointName::of(name),
+             .numbers = {layout.tasks, layout.result_bytes}};
       own.any_seated = queue->is_seated;
       own.any_holds = queue->held == Client::kLast;
       own.all_hold = own.any_holds && queue->taker->compare(*comm.group) != MPI_UNEQUAL;
     });
-    const Outcome outcome =
-        act_for_all(comm, [&](Outcome& own) { take_for(comm, *queue, past_of(wish), layout, own); });
+    const Outcome outcome = act_for_all(
+        comm, [&](Outcome& own) { take_for(comm, *queue, past_of(wish), layout, own); });
     outcome.check();
     queue->note_taken(outcome.task, comm.group, outcome.has_taken_over);
     return outcome.task;

@@ -42,8 +42,9 @@ Word digest_of_forfeits() {
 Standing standing_of(Rank rank) {
   const wire::WorldFate fate = port::end_of_world(rank);
   if (!has_teams()) {
-    const bool has_left = rank < port::ranks_so_far() &&
-                          (port::failed(rank) || port::written_fate(rank, wire::Fate::kFinalized) != 0);
+    const bool has_left =
+        rank < port::ranks_so_far() &&
+        (port::failed(rank) || port::written_fate(rank, wire::Fate::kFinalized) != 0);
     return has_left || fate != wire::WorldFate::kRunning ? Standing::kGone : Standing::kLive;
   }
   if (fate == wire::WorldFate::kRunning) return Standing::kLive;
@@ -73,7 +74,8 @@ protocol::queue::Taker taker_of(const std::vector<Rank>& ranks) {
 }
 
 void announce_leaving() {
-  if (!has_teams()) port::tell_engine(wire::RankNews{wire::RankNews::kFinalized, port::my_rank(), 1});
+  if (!has_teams())
+    port::tell_engine(wire::RankNews{wire::RankNews::kFinalized, port::my_rank(), 1});
 }
 
 bool has_forerunner() { return has_teams() && port::attempt_of(port::my_rank()).number > 1; }

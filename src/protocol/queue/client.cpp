@@ -152,7 +152,8 @@ bool Client::has_news() {
   complete(host_, epoch);
   const auto lives = [this](Rank rank) { return host_.standing(rank) == Standing::kLive; };
   return header_.has_last_counted != 0 || header_.releases != calm_.releases ||
-         (watched_ && (done & Masks::bit_of(*watched_)) != 0) || !std::ranges::all_of(awaited_, lives);
+         (watched_ && (done & Masks::bit_of(*watched_)) != 0) ||
+         !std::ranges::all_of(awaited_, lives);
 }
 
 const Header& Client::header_with(Task task) {

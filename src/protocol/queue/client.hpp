@@ -77,7 +77,7 @@ class Client {
   const Self self_;
   Header header_;  // as last read
   Calm calm_;
-  std::optional<Task> ticket_;   // drawn, and not yet tried
+  std::optional<Task> ticket_;  // drawn, and not yet tried
   // A taker that waits watches one undone task, and the ranks that hold any.
   std::optional<Task> watched_;
   std::vector<Rank> awaited_;

@@ -16,7 +16,7 @@ class Survey {
     // handed out counts only once no new one is left, since its drawer is likely to claim it.
     std::vector<Task> free;
     std::vector<Rank> holders;  // that live, of the undone tasks
-    bool is_seated = false;  // some seat of the taker's is not empty
+    bool is_seated = false;     // some seat of the taker's is not empty
   };
 
   // `known` is an earlier header of this job. The stamps are read only of `stamped`.
