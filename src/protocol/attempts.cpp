@@ -30,6 +30,7 @@ void Machine::attempt_added(WorldId id) {
   if (!worlds_.contains(id)) return host_.world_started(id);
   worlds_.at(id).attempt.stage = LocalAttempt::Stage::kBeforeRanks;
   attempts_->begin_attempt(id);
+  attempts_due_.insert(id);
   if (is_first_machine_of(id) && !has_teams()) run_step(worlds_.at(id), AttemptStep::kPrepare);
 }
 
@@ -46,8 +47,8 @@ void Machine::attempt_ended(WorldId world, const AttemptResult& result) {
   });
 }
 
-void Machine::attempt_changed() {
-  post([] {});  // settle() then looks at it
+void Machine::attempt_changed(WorldId world) {
+  post([=, this] { attempts_due_.insert(world); });
 }
 
 bool Machine::is_first_machine_of(WorldId world) const {
@@ -107,6 +108,7 @@ void Machine::run_step(LocalWorld& world, AttemptStep step) {
 
 void Machine::step_ended(WorldId id, const Verdict& verdict) {
   LocalWorld& world = worlds_.at(id);
+  attempts_due_.insert(id);
   const AttemptStep step = std::exchange(world.attempt.step, std::nullopt).value();
   if (verdict.status != 0) {
     // After a machine's ranks, those of another may still be saving.
@@ -131,7 +133,9 @@ std::optional<AttemptState> Machine::state_of_attempt(const LocalWorld& world) {
 void Machine::follow_attempts() {
   if (!lead_.has_left && ask_membership(std::mem_fn(&Membership::is_out))) leave_ensemble();
   if (!ask_membership(std::mem_fn(&Membership::is_running))) return;
-  for (auto& [id, world] : worlds_) {
+  for (const WorldId id : std::exchange(attempts_due_, {})) {
+    if (!worlds_.contains(id)) continue;
+    LocalWorld& world = worlds_.at(id);
     for (bool moves = true; moves && world.attempt.stage != LocalAttempt::Stage::kOver;) {
       const std::optional<AttemptState> state = state_of_attempt(world);
       if (state) interrupt_attempt(world, *state);

@@ -222,7 +222,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
     const std::lock_guard lock(membership_mutex_);
     membership_.announce_late_end({rank, wait_status});
   }
-  announce_ends();
+  announce_ends(world.progress.world);
 }
 
 void Machine::tick_ranks() {
@@ -248,7 +248,8 @@ void Machine::tick_ranks() {
 
 // The news waits a little for a dead rank's last records to arrive. It then says which machines
 // still lack some, and those wait on by themselves.
-void Machine::announce_ends() {
+void Machine::announce_ends(WorldId changed) {
+  std::set<WorldId> worlds{kFirstWorld, changed};
   std::erase_if(unannounced_, [&](const PendingEnd& pending) {
     RankEnd end = pending.end;
     const bool may_wait = running() - pending.since < timing::kFinalRecordsLimit;
@@ -262,9 +263,13 @@ void Machine::announce_ends() {
       data_.origins().ensure_final_records(turn_, end.rank, machine);
     }
     tell_membership(&Membership::announce_rank_failed, end);
+    worlds.insert(directory_.world_of(end.rank));
     return true;
   });
-  for (auto& [id, world] : worlds_) announce_progress(world);
+  for (const WorldId id : worlds) {
+    if (const auto found = worlds_.find(id); found != worlds_.end())
+      announce_progress(found->second);
+  }
 }
 
 // The job goes on until every save is written, since all its machines are needed for that.
@@ -326,6 +331,7 @@ void Machine::announce_progress(LocalWorld& world) {
     progress.all_finalized = std::ranges::all_of(
         world.ranks, [](const LocalRank& rank) { return rank.finalized || rank.ended; });
   }
+  if (is_ensemble()) attempts_due_.insert(progress.world);
   tell_membership(&Membership::announce_progress, progress);
 }
 

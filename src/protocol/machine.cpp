@@ -183,6 +183,8 @@ void Machine::tick() {
   if (has_teams()) follow_moves();
   follow_drain();
   lead_.is_due = true;
+  if (!is_ensemble()) return;
+  for (const auto& [id, world] : worlds_) attempts_due_.insert(id);
 }
 
 Snapshot Machine::snapshot() {

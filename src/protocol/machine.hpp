@@ -271,7 +271,7 @@ class Machine : Membership::Host,
   // attempts.cpp
   bool is_ensemble() const override { return attempts_ != nullptr; }
   void attempt_added(WorldId id);
-  void attempt_changed() override;
+  void attempt_changed(WorldId world) override;
   void attempt_ended(WorldId world, const AttemptResult& result) override;
   bool is_first_machine_of(WorldId world) const;
   std::optional<AttemptState> state_of_attempt(const LocalWorld& world);
@@ -325,7 +325,7 @@ class Machine : Membership::Host,
   int expose(Turn& turn, Rank rank, const wire::Expose& window);
   void note(LocalRank& rank, wire::Milestone milestone);
   void tick_ranks();
-  void announce_ends();
+  void announce_ends(WorldId changed = kFirstWorld);
   bool has_unannounced_ends(const LocalWorld& world) const;
   void announce_progress(LocalWorld& world);
   void announce_if_survivor(const LocalRank& rank);
@@ -418,6 +418,7 @@ class Machine : Membership::Host,
   Host& host_;
   AttemptHost* const attempts_ = host_.attempts();
   Lead lead_;
+  std::set<WorldId> attempts_due_;  // for a look
   std::vector<wire::TeamState> teams_{directory_.start().teams.count};
   std::set<WorldId> team_worlds_;  // that run, on any machine
   Time look_for_moves_at_{};

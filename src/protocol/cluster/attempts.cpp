@@ -4,8 +4,10 @@
 
 namespace tidelock::protocol::cluster {
 
+constexpr int kTicksForFirstMachine = 2s / timing::kTick;
+
 // A machine is needed until it has written its ranks' output, whatever handlers they have.
-void LaterWorlds::follow_attempt(World& world, Time now) {
+void LaterWorlds::follow_attempt(WorldId id, World& world, Time now) {
   const ExitJudge& judge = world.watch.judge;
   const auto lost = ((roster_.final() & judge.has_ranks()) - judge.progress().ended).find_first();
   if (lost != MachineSet::npos) {
@@ -30,12 +32,15 @@ void LaterWorlds::follow_attempt(World& world, Time now) {
           .reason = formatted("{} was silent for a while", directory_.machine(silent).name)}});
     world.must_report |= world.attempt != before;
   }
-  if (world.is_here && !world.abort && world.attempt.has(AttemptProgress::kDoomed))
+  if (world.is_here && !world.abort && world.attempt.has(AttemptProgress::kDoomed)) {
+    const bool had_news = world.must_report;
     note_abort(world, {.status = 1}, now);
+    if (is_team) world.must_report = had_news;  // every machine hears of the loss itself
+  }
   const std::tuple state(world.attempt, world.abort.has_value(),
                          world.watch.missing(roster_).count());
   if (world.is_here && std::exchange(world.told_of_attempt, state) != state)
-    calls_.emplace_back([this] { host_.attempt_changed(); });
+    calls_.emplace_back([=, this] { host_.attempt_changed(id); });
 }
 
 std::optional<AttemptState> LaterWorlds::attempt_state(WorldId id) const {
@@ -95,6 +100,20 @@ AttemptResult LaterWorlds::result_of_team(const World& world) const {
   if (all.result.status == 0) all.result.status = verdict.status != 0 ? verdict.status : 1;
   all.result.suspect.reset();
   return all.result;
+}
+
+// All machines hear every report, and a loss may strike a hundred teams on each of a dozen. So a
+// team's machine says little that the others can do without. Once it is aborted, that is all but
+// its end. That the program uses MPI is left to the first machine for a while.
+bool LaterWorlds::is_worth_reporting(WorldId id, World& world, WorldProgress before) const {
+  const WorldProgress& progress = world.watch.judge.progress();
+  if (!directory_.start().has_teams()) return progress != before;
+  if (world.abort || progress == before) return false;
+  if (directory_.is_on(directory_.world(id).first, self_)) return true;
+  before.initialized = progress.initialized;
+  before.communicates = progress.communicates;
+  if (progress == before && !world.ticks_to_report) world.ticks_to_report = kTicksForFirstMachine;
+  return progress != before;
 }
 
 // Every machine knows where the first attempts lie, so each adds them by itself.

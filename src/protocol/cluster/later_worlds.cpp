@@ -160,7 +160,8 @@ void LaterWorlds::set_progress(const LocalProgress& progress) {
   world->watch.judge.set_local(progress);
   const AttemptProgress attempt_before = world->attempt;
   world->attempt.merge(progress.attempt);
-  world->must_report |= world->watch.judge.progress() != before || world->attempt != attempt_before;
+  world->must_report |=
+      is_worth_reporting(progress.world, *world, before) || world->attempt != attempt_before;
 }
 
 void LaterWorlds::own_rank_failed(RankEnd end) {
@@ -305,6 +306,10 @@ void LaterWorlds::hear(WorldId id, const WorldReport& report) {
   if (world == nullptr) return;
   world->watch.judge.merge(report.progress);
   world->attempt.merge(report.attempt);
+  const WorldProgress& known = world->watch.judge.progress();
+  if (report.progress.initialized == known.initialized &&
+      report.progress.communicates == known.communicates)
+    world->ticks_to_report.reset();
   const auto order = [](const VerdictNotice& its) {
     return std::tie(its.clock_ns, its.origin, its.status, its.reason);
   };
@@ -318,6 +323,7 @@ void LaterWorlds::tick(Time now) {
   requests_due_ = true;
   for (auto& [id, world] : here_) {
     if (world.abort || world.watch.all_finalized()) continue;
+    if (world.ticks_to_report && --*world.ticks_to_report == 0) change(id)->must_report = true;
     if (world.attempt.has(AttemptProgress::kWarned)) continue;  // the survivors may be saving
     if (directory_.world(id).order) world.watch.judge.inherit(first_.progress());
     const std::optional<Verdict> loss = world.watch.overdue_loss(gossip_, now);
@@ -356,7 +362,7 @@ void LaterWorlds::follow(WorldId id, World& world, Time now) {
     first_.adopt(judge.progress());
   }
   if (world.called_off && !world.abort) note_abort(world, {}, now);
-  if (host_.is_ensemble()) follow_attempt(world, now);
+  if (host_.is_ensemble()) follow_attempt(id, world, now);
   if (world.is_here) follow_own_ranks(id, world, now);
   report(id, world, now);
   if (world.watch.missing(roster_).any() || std::exchange(world.end_wished, true)) return;
@@ -375,6 +381,7 @@ void LaterWorlds::follow(WorldId id, World& world, Time now) {
 // Each report holds all that its machine knows, so an end is never heard without its cause.
 void LaterWorlds::report(WorldId id, World& world, Time now) {
   if (!std::exchange(world.must_report, false)) return;
+  world.ticks_to_report.reset();
   const WorldReport report{world.watch.judge.progress(), world.abort, world.attempt};
   gossip_.learn(
       {.kind = NewsItem::Kind::kWorld, .subject = number_of(id), .report = encode(report)}, now);
@@ -386,8 +393,10 @@ void LaterWorlds::follow_own_ranks(WorldId id, World& world, Time now) {
   if (gossip_.is_expelled()) world.watch.follow_expulsion();
   // Only for ranks that finalized. A respawn must not wait for the last words of the dead.
   const bool holds_output = first_.local().holds_output && judge.local().any_survivor;
-  if (world.watch.all_finalized() && judge.local().all_ended && !judge.progress().ended[self_] &&
-      !holds_output && gossip_.wishes().starts.empty()) {
+  const bool awaits_nobody =
+      world.watch.all_finalized() || (world.abort && directory_.start().has_teams());
+  if (awaits_nobody && judge.local().all_ended && !judge.progress().ended[self_] && !holds_output &&
+      gossip_.wishes().starts.empty()) {
     judge.note_ended(roster_.final(), roster_.crashed());
     world.must_report = true;
   }

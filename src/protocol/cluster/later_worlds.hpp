@@ -75,6 +75,7 @@ class LaterWorlds {
     std::tuple<AttemptProgress, bool, std::size_t> told_of_attempt;
     std::optional<VerdictNotice> abort;  // the earliest
     std::optional<Time> overdue_since;   // of a fatal loss
+    std::optional<int> ticks_to_report;  // unless another machine says as much
     bool called_off = false;             // by this machine
     bool must_report = false;
     bool told_finalized = false;
@@ -101,7 +102,8 @@ class LaterWorlds {
   void follow(WorldId id, World& world, Time now);
   void report(WorldId id, World& world, Time now);
   void follow_own_ranks(WorldId id, World& world, Time now);
-  void follow_attempt(World& world, Time now);
+  bool is_worth_reporting(WorldId id, World& world, WorldProgress before) const;
+  void follow_attempt(WorldId id, World& world, Time now);
   std::optional<MachineId> place_of_loss(const World& world) const;
   MachineId place_of_failure(WorldId id, const World& world) const;
   AttemptResult result_of(WorldId id, const World& world) const;

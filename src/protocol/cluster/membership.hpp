@@ -147,7 +147,7 @@ class Membership {
 
     // Or has teams. Every later world is then an attempt. An ensemble does not end by itself.
     virtual bool is_ensemble() const { return false; }
-    virtual void attempt_changed() {}  // one that has ranks here may have
+    virtual void attempt_changed(WorldId /*world*/) {}  // one that has ranks here may have
     virtual void attempt_ended(WorldId /*world*/, const AttemptResult& /*result*/) {}
 
     // Comes before the directory has that many. It may not call back.
