@@ -18,6 +18,9 @@ So every epoch is a list of operations that depend on no read of the same epoch.
 
 The seal is there because a put is unconditional. "The first result counts" fails if a holder's put lands after a former taker has recorded the task.
 
+The first form opened a new queue as it does one from an earlier job: one rank is elected and holds the lock, and the rest poll. That cost each first take at least seven round trips. With the sizes in one word, any number of ranks can begin a queue by compare-and-swap, and a first take has five.
+In four alternating runs of 1,024 teams on a host whose load was 300, all first takes came in 0.56 to 0.90 s before and 0.47 to 1.01 s after, which shows nothing but the load.
+
 ## Who holds a task
 
 A task is free once *all* ranks of its taker have failed, finalized or taken again, and a taker may be any communicator.
@@ -31,6 +34,9 @@ A task is free once *all* ranks of its taker have failed, finalized or taken aga
 
 The cost is that a survey reads 8 bytes for each rank of the job. Only a restart, a waiting team or the end of the queue causes one.
 Writing just one seat for a whole team would make that 16 times less. It was left out, since a team that splits would then free its task too early.
+
+Seats have one flaw, which reading found and a test then showed as a hang. A take's first rank writes the others' seats, so a rank that got an error and finalized can be seated afterwards, and it never fails.
+An agreement at the end of each take does not help, since a revocation must end it. So such a rank announces that it has finalized, by the news that spares use.
 
 The first plan asked the engine about ranks by a record. Engines already write the ends of worlds and the stages of teams into shared memory, so a take reads those and sends nothing.
 

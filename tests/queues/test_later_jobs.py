@@ -2,10 +2,12 @@
 
 import re
 import shutil
+import signal
 
 import pytest
 
 from harness.cases import TESTS
+from harness.faults import deliver
 from harness.process import eventually
 from launch.support import Tool
 from queues.support import LAST, PROGRAM, UNFINISHED, await_takes, takes, tasks_taken, teams
@@ -70,6 +72,21 @@ def test_a_checkpoint_stays_on_disk_until_its_result_is_there(mpi, points, run, 
     later = run("saves_each_task", ranks=1).stdout
     assert "task 0 from step -1" not in later and "task 1 from step -1" in later
     assert names(mpi, folder) == set()
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_the_holder_of_the_lock_is_lost_as_it_hands_the_queue_over(
+    mpi, points, run, folder, number
+):
+    run("leaves_early", "after=1", check=False)
+    handover = points.hold("queue_handover")
+    options = ["--checkpoint-dir", folder]
+    job = mpi.start(PROGRAM, "works", "together=1", "tasks=9", machines=3, options=options)
+    assert not deliver(number, [holder := handover.wait()])
+    await_takes(job, 1, task=LAST)
+    handover.release()
+    deliver(signal.SIGCONT, [holder])
+    assert [take.task for take in takes(job.wait().stdout)] == [*range(1, 9), LAST]
 
 
 def test_the_sample_of_version_1_opens(run, folder):

@@ -24,7 +24,7 @@ from queues.support import (
     teams,
 )
 
-STEPS = ["opening", "drawn", "claimed", "recording", "sealed", "recorded"]
+STEPS = ["drawn", "claimed", "recording", "sealed", "recorded"]
 
 
 @pytest.mark.parametrize("first", [1, 2])
@@ -76,16 +76,6 @@ def test_a_taker_dies_between_two_steps(mpi, points, step, options):
     output = job.wait().stdout
     resumed = re.findall(r"task \d from step 1", output)
     assert len(resumed) == (step in ("recording", "sealed")), output
-
-
-def test_a_paused_holder_loses_its_lock_and_goes_on(mpi, points):
-    point = points.hold("queue_opening")
-    job = mpi.start(PROGRAM, "works", "together=1", ranks=2, machines=2)
-    assert not deliver(signal.SIGSTOP, [holder := point.wait()])
-    await_take(job, task=LAST)
-    point.release()
-    assert not deliver(signal.SIGCONT, [holder])
-    assert tasks_taken(job.wait().stdout) == each_once(4)
 
 
 def test_a_waiting_rank_takes_over_the_last_task(cued):

@@ -104,6 +104,7 @@ void check_whole(const Comm& comm) {
 // the one after that makes a new queue.
 void take_for(Comm& comm, Queue& queue, Client::Past past, const Layout& layout, Outcome& outcome) {
   const Taker taker = taker_of(comm.group->members());
+  const std::int64_t bytes = layout.seat(first_seats());
   std::optional<Task> task;
   bool is_waiting = false;
   const auto look = [&](Client& client) {
@@ -111,7 +112,7 @@ void take_for(Comm& comm, Queue& queue, Client::Past past, const Layout& layout,
     task = client.take(taker, is_waiting ? Client::Past::kUnseated : past, layout);
     outcome.has_taken_over = client.has_taken_over();
   };
-  if (!queue.use(true, look) && !(queue.has_ended && queue.use(true, look))) return;
+  if (!queue.use(bytes, look) && !(queue.has_ended && queue.use(bytes, look))) return;
   is_waiting = true;
   port::Waiting waiting;
   for (int round = 0; !task; ++round) {
@@ -119,7 +120,7 @@ void take_for(Comm& comm, Queue& queue, Client::Past past, const Layout& layout,
     back_off(round, first_seats() / comm.size());
     waiting.note([] { return port::Awaited{port::Activity::kRequest}; });
     check_whole(comm);
-    if (!queue.use(true, look)) return;
+    if (!queue.use(bytes, look)) return;
   }
   outcome.task = *task;
 }
@@ -166,7 +167,7 @@ void done(Comm& comm, const char* name, Task task, const void* result) {
   if (task == Client::kLast && wish.all_hold) return;
   Queue& queue = Queue::named(name);
   const auto record = [&](Client& client) {
-    const auto bytes = static_cast<std::size_t>(client.header_with(task).result_bytes);
+    const auto bytes = static_cast<std::size_t>(client.header_with(task).result_bytes());
     if (result == nullptr && bytes > 0)
       throw Error(MPI_ERR_ARG, "queue '{}' needs a result of {} bytes", name, bytes);
     const Taker holders = wish.all_hold ? taker_of(comm.group->members()) : Taker{};
@@ -199,7 +200,7 @@ void Queue_done(MPI_Comm comm, const char* name, MPI_Count task, const void* res
 void Queue_result(const char* name, MPI_Count task, void* result, int* is_done) {
   mpi::message::begin_call();
   Queue::named(name).use_existing([&](Client& client) {
-    const auto bytes = static_cast<std::size_t>(client.header_with(task).result_bytes);
+    const auto bytes = static_cast<std::size_t>(client.header_with(task).result_bytes());
     *is_done =
         client.read_result(task, {static_cast<std::byte*>(result), result != nullptr ? bytes : 0});
   });
@@ -209,8 +210,8 @@ void Queue_info(const char* name, MPI_Count* tasks, int* result_bytes) {
   mpi::message::begin_call();
   Queue::named(name).use_existing([&](Client& client) {
     const protocol::queue::Header& header = client.header();
-    *tasks = header.tasks;
-    *result_bytes = static_cast<int>(header.result_bytes);
+    *tasks = header.tasks();
+    *result_bytes = static_cast<int>(header.result_bytes());
   });
 }
 

@@ -18,8 +18,8 @@ auto& queues = *new std::map<std::string, Queue, std::less<>>;
 
 }  // namespace
 
-Queue::Connection::Connection(const std::string& name, bool may_make)
-    : host(name, may_make),
+Queue::Connection::Connection(const std::string& name, std::optional<std::int64_t> bytes_if_new)
+    : host(name, bytes_if_new),
       client(host, {port::my_rank(), protocol::queue::job_word(port::channel.page->folder_job),
                     first_seats(), port::team_count() > 0}) {}
 
@@ -32,7 +32,8 @@ Queue& Queue::named(const char* name) {
   return queues.try_emplace(name, name).first->second;
 }
 
-bool Queue::use(bool may_make, const std::function<void(Client&)>& call) {
+bool Queue::use(std::optional<std::int64_t> bytes_if_new,
+                const std::function<void(Client&)>& call) {
   const std::uint64_t turn = turns_begun_++;
   port::wait_until([&] { return turns_ended_ == turn; });
   BOOST_SCOPE_EXIT_ALL(this) {
@@ -40,7 +41,7 @@ bool Queue::use(bool may_make, const std::function<void(Client&)>& call) {
     port::wake_threads();
   };
   try {
-    if (!connection_) connection_ = std::make_unique<Connection>(name_, may_make);
+    if (!connection_) connection_ = std::make_unique<Connection>(name_, bytes_if_new);
     call(connection_->client);
     return true;
   } catch (const protocol::queue::Refusal& refusal) {
@@ -54,7 +55,7 @@ bool Queue::use(bool may_make, const std::function<void(Client&)>& call) {
 }
 
 void Queue::use_existing(const std::function<void(Client&)>& call) {
-  while (!use(false, call)) continue;
+  while (!use({}, call)) continue;
 }
 
 void Queue::settle_saves(bool are_wanted) const {
@@ -107,11 +108,11 @@ void Queue::leave_all() {
     attempt(ignored, [&] {
       if (queue.is_seated && queue.taker && !keeps_last) {
         queue.settle_saves(true);
-        queue.use(false, [](Client& client) { client.release(taker_of({port::my_rank()})); });
+        queue.use({}, [](Client& client) { client.release(taker_of({port::my_rank()})); });
       }
       if (!queue.connection_) return;
       queue.connection_->host.await_drops();
-      if (queue.use(false, std::mem_fn(&Client::finish))) queue.connection_->host.close();
+      if (queue.use({}, std::mem_fn(&Client::finish))) queue.connection_->host.close();
     });
   }
   point("queues_left");

@@ -30,7 +30,7 @@ class Queue {
 
   // Runs `call`, one thread at a time. Returns false if the queue has been dropped, so that the
   // next use finds what has its name by then.
-  bool use(bool may_make, const std::function<void(Client&)>& call);
+  bool use(std::optional<std::int64_t> bytes_if_new, const std::function<void(Client&)>& call);
   // The same for a call that needs a queue to be there.
   void use_existing(const std::function<void(Client&)>& call);
 
@@ -48,7 +48,7 @@ class Queue {
 
  private:
   struct Connection {
-    Connection(const std::string& name, bool may_make);
+    Connection(const std::string& name, std::optional<std::int64_t> bytes_if_new);
 
     WindowHost host;
     Client client;

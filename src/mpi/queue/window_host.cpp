@@ -11,6 +11,7 @@
 #include "mpi/port/threads.hpp"
 #include "mpi/queue/standings.hpp"
 #include "mpi/rma/mirrored.hpp"
+#include "mpi/rma/window.hpp"
 
 namespace tidelock::mpi::queue {
 namespace {
@@ -50,8 +51,9 @@ void back_off(int round, std::int64_t rivals) {
   port::poll();
 }
 
-WindowHost::WindowHost(std::string name, bool may_make)
-    : name_(std::move(name)), win_(open(sizeof(Header), may_make)) {
+WindowHost::WindowHost(std::string name, std::optional<std::int64_t> bytes_if_new)
+    : name_(std::move(name)), win_(open(sizeof(Header), false)) {
+  if (win_ == MPI_WIN_NULL && bytes_if_new) win_ = open(*bytes_if_new, true);
   if (win_ == MPI_WIN_NULL) throw Error(MPI_ERR_ARG, "there is no queue '{}'", name_);
 }
 
@@ -70,6 +72,7 @@ void WindowHost::close() {
 
 // Every handle reaches what any has grown.
 void WindowHost::grow(std::int64_t bytes) {
+  if (bytes <= rma::windows.get(win_).size) return;
   MPI_Win larger = open(bytes, false);
   if (larger == MPI_WIN_NULL) throw Dropped{};
   api::Win_free(&larger);

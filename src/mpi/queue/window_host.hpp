@@ -20,8 +20,8 @@ void back_off(int round, std::int64_t rivals = 1);
 // Its calls throw Error or Dropped. If the queue is lost, they end the job.
 class WindowHost final : public protocol::queue::Host {
  public:
-  // Throws MPI_ERR_ARG if there is no such queue, unless it may make one.
-  WindowHost(std::string name, bool may_make);
+  // If there is no such queue, it makes one of so many bytes, or else throws MPI_ERR_ARG.
+  WindowHost(std::string name, std::optional<std::int64_t> bytes_if_new);
   WindowHost(const WindowHost&) = delete;
   WindowHost& operator=(const WindowHost&) = delete;
 

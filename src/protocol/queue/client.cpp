@@ -67,13 +67,14 @@ std::optional<Task> Client::search(const Taker& taker) {
       add_shortlist(
           stamped, findings.free,
           round == 0 ? taker.front().seat / taker.size() : scramble(self_.rank + (round << 32)));
-    } else if (header_.drawn < header_.tasks) {
+    } else if (header_.drawn < header_.tasks()) {
       const std::optional<Task> ticket = draw(true);
       if (ticket && claim(taker, *ticket, {}, findings.is_seated)) return ticket;
     } else if (findings.is_seated) {
       release(taker);  // or two parts of a former taker could each leave its task to the other
     } else {
-      watched_ = survey.undone_from(static_cast<Task>(scramble(self_.rank) % (header_.tasks + 1)));
+      watched_ =
+          survey.undone_from(static_cast<Task>(scramble(self_.rank) % (header_.tasks() + 1)));
       awaited_ = findings.holders;
       return self_.has_teams ? std::optional(kNone) : std::nullopt;
     }
@@ -87,7 +88,7 @@ std::optional<Task> Client::draw(bool is_surveyed) {
   if (!ticket_) epoch.push_back({Kind::kAdd, offsetof(Header, drawn), {1}, place_of(ticket)});
   complete(host_, epoch);
   point("queue_drawn");
-  ticket_ = ticket < header_.tasks ? std::optional(ticket) : std::nullopt;
+  ticket_ = ticket < header_.tasks() ? std::optional(ticket) : std::nullopt;
   if (!is_surveyed && header_.releases != calm_.releases) return std::nullopt;
   return std::exchange(ticket_, std::nullopt);
 }
@@ -97,7 +98,7 @@ std::optional<Task> Client::draw(bool is_surveyed) {
 bool Client::claim(const Taker& taker, Task task, Stamp seen, bool is_seated) {
   Epoch epoch;
   if (const std::int64_t seats = taker.back().seat + 1; seats > header_.seats) {
-    const std::int64_t ample = seats + seats / 4;
+    const std::int64_t ample = seats <= self_.seats ? self_.seats : seats + seats / 4;
     const std::int64_t wanted = layout().fits(ample) ? ample : seats;
     if (!layout().fits(wanted)) throw Refusal(formatted("has no room for {} ranks", seats));
     host_.grow(layout().seat(wanted));
@@ -157,9 +158,9 @@ bool Client::has_news() {
 }
 
 const Header& Client::header_with(Task task) {
-  if (task < 0 || task >= header_.tasks) header();
-  if (task < 0 || task >= header_.tasks)
-    throw Refusal(formatted("has {} tasks, so none has the number {}", header_.tasks, task));
+  if (task < 0 || task >= header_.tasks()) header();
+  if (task < 0 || task >= header_.tasks())
+    throw Refusal(formatted("has {} tasks, so none has the number {}", header_.tasks(), task));
   return header_;
 }
 
@@ -218,7 +219,7 @@ bool Client::seal(Task task) {
 }
 
 bool Client::read_result(Task task, MutableBytes result) {
-  std::vector<std::byte> bytes(header_with(task).result_bytes);
+  std::vector<std::byte> bytes(header_with(task).result_bytes());
   Word done = 0;
   complete(host_, {get(layout().done_mask(task), done),
                    {.kind = Kind::kGet, .offset = layout().result(task), .out = bytes}});

@@ -4,6 +4,7 @@
 //   Header | for each 64 tasks: Masks, then each task's Stamp and result | a Seat for each rank
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/ids.hpp"
@@ -39,10 +40,17 @@ struct Stamp {
 struct Header {
   static constexpr Word kFormat = 0x3145'5545'5551'4c54;  // "TLQUEUE1"
 
+  // One word, which is not zero, so that one compare-and-swap settles both.
+  static Word sizes_of(Task tasks, std::int64_t result_bytes) {
+    return static_cast<Word>(tasks + 1) << 32 | result_bytes;
+  }
+
+  Task tasks() const { return std::max<Task>(static_cast<Task>(sizes >> 32) - 1, 0); }
+  std::int64_t result_bytes() const { return static_cast<std::uint32_t>(sizes); }
+
   Word format = 0;
-  std::int64_t result_bytes = 0;
-  Task tasks = 0;
-  Task drawn = 0;  // the next ticket. It may pass `tasks`
+  Word sizes = 0;
+  Task drawn = 0;  // the next ticket. It may pass tasks()
   // The rest is of one job.
   Word job = 0;
   Word opener = 0;  // a job in which somebody has set out to write `job`
@@ -51,7 +59,7 @@ struct Header {
   Stamp last;
   Word has_last_counted = 0;  // only without teams
 };
-static_assert(sizeof(Header) == 80);
+static_assert(sizeof(Header) == 72);
 
 struct Masks {
   static constexpr Task kTasks = 64;
@@ -77,7 +85,7 @@ struct Seat {
 struct Layout {
   static constexpr std::int64_t kMostBytes = std::int64_t{64} << 20;
 
-  static Layout of(const Header& header) { return {header.tasks, header.result_bytes}; }
+  static Layout of(const Header& header) { return {header.tasks(), header.result_bytes()}; }
 
   // The number that stands for the last task in a Seat.
   Task last() const { return tasks; }

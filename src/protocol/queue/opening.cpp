@@ -8,20 +8,29 @@
 namespace tidelock::protocol::queue {
 namespace {
 
-// The others leave the opening to the first rank that comes, so that only one holds the lock across
+// The others leave a handover to the first rank that comes, so that only one holds the lock across
 // a round trip. If it has not finished after so many pauses, it may have died.
 constexpr int kPatience = 12;
 
+// Zeros are a new queue in all but these three words, so any number of ranks may do this at once.
+Header begin(Host& host, const Layout& layout, Word job) {
+  const Word sizes = Header::sizes_of(layout.tasks, layout.result_bytes);
+  Header header;
+  Word old = 0;
+  complete(host, {set(offsetof(Header, format), Header::kFormat),
+                  {Operation::Kind::kSwapIf, offsetof(Header, sizes), {sizes, 0}, place_of(old)},
+                  set(offsetof(Header, job), job),
+                  get(0, header)});
+  return header;
+}
+
 // After any first part of this, the header still describes the window, and is not of this job. New
 // tasks lie where the old seats were.
-Epoch handover(const Header& old, const Layout& layout, Word job, std::int64_t seats) {
+Epoch handover(const Header& old, const Layout& layout, Word job) {
   return {{Operation::Kind::kReplace, Layout::of(old).seat(0), std::vector<Word>(old.seats)},
           set(offsetof(Header, seats), 0),
-          set(offsetof(Header, drawn), std::min(old.drawn, old.tasks)),
-          set(offsetof(Header, result_bytes), layout.result_bytes),
-          set(offsetof(Header, format), Header::kFormat),
-          set(offsetof(Header, tasks), layout.tasks),
-          set(offsetof(Header, seats), seats),
+          set(offsetof(Header, drawn), std::min(old.drawn, old.tasks())),
+          set(offsetof(Header, sizes), Header::sizes_of(layout.tasks, layout.result_bytes)),
           set(offsetof(Header, releases), old.drawn > 0 ? 1 : 0),
           set(offsetof(Header, last), 0),
           set(offsetof(Header, has_last_counted), 0),
@@ -39,35 +48,41 @@ Header read_header(Host& host) {
 }
 
 void check_layout(const Header& header, const Layout& layout, Word job) {
-  if (header.format == 0) return;
-  if (header.result_bytes != layout.result_bytes) {
+  if (header.sizes == 0) return;
+  if (header.result_bytes() != layout.result_bytes) {
     throw Refusal(
-        formatted("has results of {} bytes, not {}", header.result_bytes, layout.result_bytes));
+        formatted("has results of {} bytes, not {}", header.result_bytes(), layout.result_bytes));
   }
-  if (layout.tasks < header.tasks || (layout.tasks > header.tasks && header.job == job)) {
-    throw Refusal(formatted("has {} tasks, not {}. A later job may raise that number", header.tasks,
-                            layout.tasks));
+  if (layout.tasks < header.tasks() || (layout.tasks > header.tasks() && header.job == job)) {
+    throw Refusal(formatted("has {} tasks, not {}. A later job may raise that number",
+                            header.tasks(), layout.tasks));
   }
 }
 
 Header open(Host& host, const Layout& layout, Word job, std::int64_t seats) {
+  Header header = read_header(host);
   for (int round = 0;; ++round) {
-    const Header header = read_header(host);
     check_layout(header, layout, job);
     if (header.job == job) return header;
+    if (header.sizes == 0) {
+      host.grow(layout.seat(seats));
+      header = begin(host, layout, job);
+      continue;
+    }
     Word opener = header.opener;
     if (opener != job)
       complete(host, {{Operation::Kind::kSwap, offsetof(Header, opener), {job}, place_of(opener)}});
     if (opener == job && round < kPatience) {
       host.pause(round);
-      continue;
+    } else {
+      host.grow(layout.seat(seats));
+      host.revise([&](const Header& old) {
+        point("queue_handover");
+        check_layout(old, layout, job);
+        return old.job == job ? Epoch{} : handover(old, layout, job);
+      });
     }
-    host.grow(layout.seat(seats));
-    host.revise([&](const Header& old) {
-      point("queue_opening");
-      check_layout(old, layout, job);
-      return old.job == job ? Epoch{} : handover(old, layout, job, seats);
-    });
+    header = read_header(host);
   }
 }
 
