@@ -253,7 +253,7 @@ def open_window(
 ) -> MPI.Win:
     """Opens the job's mirrored window of that name, and makes it or grows it if need be."""
     handle = ctypes.c_ssize_t()
-    arguments = ctypes.c_ssize_t(size), _plain(disp_unit), ctypes.c_void_p(info.py2f())
+    arguments = _count(size), _clamped(disp_unit, 32), ctypes.c_void_p(info.py2f())
     _check(_library["MPIX_Win_open"](_name(name), *arguments, ctypes.byref(handle)))
     win = MPI.Win.f2py(handle.value)
     win.Set_errhandler(MPI.ERRORS_RETURN)  # as mpi4py does for the windows that it makes

@@ -1,2 +1,2 @@
-sources_in(sources .)
-add_mpi_test_program(mirrors cases ${sources} ../contract/stage.cpp)
+add_mpi_test_program(mirrors cases calls.cpp faults.cpp folder.cpp ../contract/stage.cpp)
+add_mpi_test_program(mirrors strangers strangers.cpp)

@@ -1,8 +1,12 @@
 """Mirrored windows in a job without faults."""
 
+import os
+
 import pytest
 
 from contract.matrix import each
+from harness.cases import TESTS
+from harness.launcher import ROOT
 
 
 @each("machines", [1, 2, 4])
@@ -29,3 +33,16 @@ def test_rule(case, rule, machines):
 )
 def test_argument(case, rule):
     case(rule)
+
+
+def test_fortran(mpi):
+    mpi.run("fortran/mirrored", ranks=3, machines=3)
+
+
+@pytest.mark.unsanitized
+def test_python(mpi):
+    if "MPI4PY_PYTHON" not in os.environ:
+        pytest.skip("needs MPI4PY_PYTHON")
+    env = {"PYTHONPATH": str(ROOT / "python"), "LD_LIBRARY_PATH": str(mpi.build / "lib")}
+    command = [os.environ["MPI4PY_PYTHON"], "-Bm", "mpi4py", TESTS / "mirrors/tally.py"]
+    assert mpi.run(*command, ranks=3, machines=3, env=env).stdout == "6\n"
