@@ -186,6 +186,31 @@ CASE(the_largest_window_is_served_by_its_last_copy) {
   await("read");
 }
 
+// More than the machine copies at one time.
+CASE(many_windows_outlive_two_machines) {
+  constexpr int kWindows = 300;
+  constexpr MPI_Aint kLarge = 16 << 20;
+  if (me != 0) return void(await("read"));
+  const std::vector<Cell> filling(kLarge / kCell, 1);
+  const int cells = static_cast<int>(filling.size());
+  std::deque<Mirror> windows;
+  for (int i = 0; i < kWindows; ++i) {
+    const bool is_large = i % 30 == 0;
+    Mirror& window = windows.emplace_back(std::to_string(i), is_large ? kLarge : kCell);
+    CHECK_MPI(window.epoch(0, [&] {
+      if (is_large)
+        MPI_Put(filling.data(), cells, MPI_INT64_T, 0, 0, cells, MPI_INT64_T, window.win);
+      window.add(0, 0, is_large ? i - 1 : i);
+    }));
+  }
+  for (const int victim : {1, 2}) {
+    const double struck = inject(victim, "crash");
+    for (int i = 0; i < kWindows; ++i) CHECK_EQ(windows[i].value(0), i);
+    CHECK_WITHIN(kBound, struck);
+  }
+  cue("read");
+}
+
 // The holders are frozen first, so that none can make a copy before the last is lost.
 CASE(a_window_without_copies_is_lost_and_never_zeroed) {
   Mirror window;

@@ -50,7 +50,8 @@ CASE(count_until_told) {
     Cell drawn = -1;
     int error = MPIX_ERR_LOCK_RECLAIMED;  // another's cell is no concern of this rank's
     while (error == MPIX_ERR_LOCK_RECLAIMED) {
-      error = window.epoch(0, [&] { window.draw(team, &drawn); }, MPI_LOCK_SHARED);
+      error = window.epoch(
+          0, [&] { window.draw(team, &drawn); }, MPI_LOCK_SHARED);
     }
     CHECK_MPI(error);
     CHECK(is_first ? drawn >= saved : drawn == saved);
@@ -59,6 +60,20 @@ CASE(count_until_told) {
     std::filesystem::rename("draft" + std::to_string(team), "count" + std::to_string(team));
     sleep_for(0.002);
   }
+}
+
+// Rank 2 is frozen while the others save a write and then crash.
+CASE(a_copy_that_was_left_behind_is_not_served) {
+  Mirror window;
+  announce_ready();
+  if (me == 0) {
+    await_file("frozen");
+    CHECK_MPI(window.write_epoch(0, 1, 5));
+    printf("rank 0 has saved\n");
+  }
+  await_file("woken");
+  Cell found = 0;
+  CHECK_CLASS(window.read_epoch(0, 1, &found), MPIX_ERR_PROC_FAILED);
 }
 
 int main(int argc, char** argv) {

@@ -36,6 +36,7 @@ def test_a_struck_holder_loses_its_lock(case, fault, on_host):
     [
         "a_lock_and_its_queue_outlive_every_first_copy",
         "the_largest_window_is_served_by_its_last_copy",
+        "many_windows_outlive_two_machines",
         "a_window_without_copies_is_lost_and_never_zeroed",
     ],
 )

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness.faults import deliver
+from harness.faults import Job, deliver
 from harness.process import eventually, send_signal
 
 
@@ -106,3 +106,16 @@ def test_a_window_outlives_a_whole_domain(mpi, strangers, network, lone):
     send_signal(victims, signal.SIGKILL)
     strangers.await_counting(lone)
     strangers.finish()
+
+
+def test_a_copy_that_was_left_behind_is_not_served(mpi, tmp_path):
+    rule = "a_copy_that_was_left_behind_is_not_served"
+    job = Job(mpi, "mirrors/strangers", rule, ranks=3, machines=3, cwd=tmp_path)
+    job.strike("freeze", 2)
+    (tmp_path / "frozen").touch()
+    job.await_lines("has saved", [0])
+    job.strike("freeze", 0, 1)
+    job.strike("crash", 0, 1)
+    job.wake("freeze", 2)
+    (tmp_path / "woken").touch()
+    assert "rank 2 passed" in job.wait(60)

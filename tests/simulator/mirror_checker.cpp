@@ -23,9 +23,9 @@ void MirrorChecker::event(const protocol::CheckpointEvent& event) {
   const std::vector<MachineId>& holders = *event.holders;
   const auto is_gone = [this](MachineId id) { return simulation_.nodes[id].is_gone(); };
   if (event.step <= history.version) {
-    if (!std::ranges::all_of(history.holders, is_gone) || std::exchange(history.is_void, true))
-      return;
-    return simulation_.statistics.count("placements lost with all who knew them");
+    if (!std::ranges::all_of(history.holders, is_gone)) return;
+    simulation_.statistics.count("placements lost with all who knew them");
+    history.is_void |= event.step == 1;
   }
   if (history.version > 0 && holders.front() != history.holders.front())
     simulation_.statistics.count("takeovers");

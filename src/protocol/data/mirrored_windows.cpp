@@ -61,6 +61,8 @@ struct MirroredWindows::Parts final : mirror::Host {
     turn = &callers;
     turn->now = context.clock.now();
     now = std::max(now, turn->now.running);
+    const Time before = std::exchange(frozen, turn->now.real - turn->now.running);
+    if (frozen - before >= timing::kHarmless) mirrors.woke();
     if (has_news) {
       std::unique_lock news_lock(news_mutex);
       has_news = false;
@@ -99,6 +101,7 @@ struct MirroredWindows::Parts final : mirror::Host {
   Turn* turn = nullptr;
   const Turn* flusher = nullptr;  // a turn that will
   Time now{};
+  Time frozen = context.clock.now().real - context.clock.now().running;  // in all
   Mirrors mirrors{context.directory, context.self, *this, now};
 
   Mutex news_mutex;

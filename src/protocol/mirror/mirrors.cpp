@@ -10,6 +10,7 @@ Mirrors::Mirrors(const Directory& directory, MachineId self, Host& host, const T
       around_{host,
               *this,
               machines_,
+              images_,
               now,
               [this](Rank rank) {
                 return host_.has_failed(rank) || (is_user(rank) && host_.is_dying(rank));

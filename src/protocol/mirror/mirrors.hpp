@@ -2,6 +2,7 @@
 // requests there, and holds copies of some. No I/O. docs/mirror-design.md has the whole picture.
 #pragma once
 
+#include "protocol/mirror/absence.hpp"
 #include "protocol/mirror/sender.hpp"
 #include "protocol/mirror/sequencer.hpp"
 #include "wire/mirror.hpp"
@@ -17,6 +18,7 @@ class Mirrors final : Post {
   void placed(const Placement& placement);
   void machine_changed(MachineId machine, MachineState state);
   void health_changed(MachineId machine, const MachineHealth& health);
+  void woke() { absence_.woke(around_.now); }
   void machine_joined() { is_review_due_ = true; }
 
   // These two return false if no rank may send the record.
@@ -43,8 +45,10 @@ class Mirrors final : Post {
 
  private:
   struct Copy {
-    Copy(Post& post, Id id, MachineId self, Time hold_limit, WindowState::Storage storage)
-        : state(wire::kFirstMirror + id, hold_limit, storage), replica(state, post, id, self) {}
+    Copy(Post& post, Budget& snapshots, Id id, MachineId self, Time hold_limit,
+         WindowState::Storage storage)
+        : state(wire::kFirstMirror + id, hold_limit, storage),
+          replica(state, post, snapshots, id, self) {}
 
     WindowState state;
     Replica replica;
@@ -58,8 +62,9 @@ class Mirrors final : Post {
     Id id = 0;
     Placement placement;
     Reign reign = 0;
-    bool is_at_risk = false;  // it has lost a copy, which is yet to be made again
-    bool is_due = false;      // for a flush
+    bool is_at_risk = false;    // it has lost a copy, which is yet to be made again
+    bool may_be_stale = false;  // its copy here: see Absence
+    bool is_due = false;        // for a flush
     std::unique_ptr<Sender> sender;
     std::unique_ptr<Copy> copy;
   };
@@ -105,6 +110,9 @@ class Mirrors final : Post {
   const MachineId self_;
   Host& host_;
   Choice machines_{directory_};
+  Absence absence_{directory_, machines_};
+  Budget snapshots_;
+  Budget images_;
   const Sequencer::Surroundings around_;
   bool is_out_ = false;  // of the job, or of its majority, for good
 

@@ -7,6 +7,9 @@ namespace tidelock::protocol::mirror {
 using Fate = Placement::Fate;
 
 void Mirrors::machine_changed(MachineId machine, MachineState state) {
+  if (state == MachineState::kCrashed && absence_.may_have_missed_views(machine, around_.now)) {
+    for (const Id id : in_use_) windows_[id].may_be_stale = windows_[id].is_held_by(self_);
+  }
   machines_.set_state(machine, state);
   is_out_ |= state == MachineState::kCutOff || (machine == self_ && is_final(state));
   is_review_due_ = true;
@@ -37,6 +40,7 @@ void Mirrors::follow(Window& window, const Placement& next) {
   if (!window.is_held()) return end(window);
   const bool is_new_reign = old.holders.empty() || old.holders.front() != next.holders.front();
   if (is_new_reign) window.reign = next.version;
+  if (next.holders.front() != self_) window.may_be_stale = false;  // that host vouches for it
   if (window.sender) window.sender->follow(next.holders.front(), window.reign);
   mark(window);
   if (next.holders.front() == self_) announce(window);
@@ -78,7 +82,7 @@ void Mirrors::end(Window& window) {
 // Either as every first holder does, or for a snapshot to replace.
 void Mirrors::make_copy(Window& window) {
   const WindowState::Storage storage{host_.has_folder(), window.placement.fate == Fate::kRead};
-  window.copy = std::make_unique<Copy>(static_cast<Post&>(*this), window.id, self_,
+  window.copy = std::make_unique<Copy>(static_cast<Post&>(*this), snapshots_, window.id, self_,
                                        directory_.start().hold_limit, storage);
   window.copy->replica.follow(window.placement, window.reign);
   in_use_.insert(window.id);
@@ -103,7 +107,11 @@ void Mirrors::review(Window& window) {
   const Placement& now = window.placement;
   const auto is_gone = [&](MachineId id) { return is_final(machines_.state(id)); };
   std::optional<Choice::Machines> next;
-  if (now.holders.front() == self_) {
+  if (window.may_be_stale) {
+    const auto is_there = [&](MachineId id) { return id == self_ || !is_gone(id); };
+    if (*std::ranges::find_if(now.holders, is_there) == self_) next.emplace();
+    window.copy->replica.allow_commits(false);
+  } else if (now.holders.front() == self_) {
     next = review_as_host(window);
   } else if (window.is_held_by(self_)) {
     Choice::Machines live = now.holders;

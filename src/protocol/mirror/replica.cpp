@@ -125,7 +125,8 @@ void Replica::take(const Piece& piece, Bytes bytes) {
 
 void Replica::take(Follower& follower, const Held& held) {
   if (held.stint != follower.stint) return;
-  if (held.needs_snapshot != 0) return start_snapshot(follower);
+  follower.needs_snapshot |= held.needs_snapshot != 0;
+  if (follower.needs_snapshot) return;
   follower.held = std::min(held.through, follower.sent);
   follower.snapshot_held = held.of_snapshot;
   if (follower.held > 0) follower.snapshot.reset();
@@ -134,13 +135,13 @@ void Replica::take(Follower& follower, const Held& held) {
 void Replica::start_snapshot(Follower& follower) {
   append({});
   close_batch();
-  auto snapshot = std::make_shared<Buffer>();
-  state_.write_snapshot(*snapshot);
+  Buffer snapshot;
+  state_.write_snapshot(snapshot);
   follower = {.is_holder = follower.is_holder,
               .is_named = follower.is_named,
               .stint = ++stints_,
               .sent = last(),
-              .snapshot = std::move(snapshot)};
+              .snapshot = snapshots_.hold(std::move(snapshot))};
 }
 
 void Replica::recruit(const std::vector<MachineId>& wanted) {
@@ -150,7 +151,7 @@ void Replica::recruit(const std::vector<MachineId>& wanted) {
     post_.send(machine, id_, Dismissal{reign_});
   }
   for (const MachineId machine : wanted) {
-    if (machine != self_ && !followers_.contains(machine)) start_snapshot(followers_[machine]);
+    if (machine != self_) followers_.try_emplace(machine, Follower{.needs_snapshot = true});
   }
 }
 
@@ -164,7 +165,7 @@ std::vector<MachineId> Replica::recruits() const {
 
 bool Replica::has_caught_up(MachineId recruit) const {
   const Follower& follower = followers_.at(recruit);
-  return !follower.snapshot && follower.held >= committed_;
+  return !follower.lacks_state() && follower.held >= committed_;
 }
 
 bool Replica::has_named_any() const {
@@ -175,6 +176,9 @@ bool Replica::has_named_any() const {
 void Replica::flush(bool is_awaited) {
   if (answer_) post_.send(*host_, id_, *std::exchange(answer_, std::nullopt));
   if (!is_host()) return;
+  for (auto& [machine, follower] : followers_) {
+    if (follower.needs_snapshot && snapshots_.is_open()) start_snapshot(follower);
+  }
   commit();
   if (is_awaited && (committed_ == last() || last() < first_of_reign_)) {
     close_batch();
@@ -194,15 +198,16 @@ void Replica::commit() {
   Index held = last();
   Index sent = last();
   for (const auto& [machine, follower] : followers_) {
-    if (follower.is_holder || follower.is_named || !follower.snapshot)
+    if (follower.is_holder || follower.is_named || !follower.lacks_state())
       held = std::min(held, follower.held);
-    sent = std::min(sent, follower.sent);
+    if (!follower.needs_snapshot) sent = std::min(sent, follower.sent);
   }
   if (may_commit_ && held >= first_of_reign_) committed_ = std::max(committed_, held);
   forget_through(std::min(committed_, sent));
 }
 
 void Replica::send(MachineId to, Follower& follower) {
+  if (follower.needs_snapshot) return;
   if (follower.snapshot) {
     const Bytes all = follower.snapshot->view();
     std::uint64_t& sent = follower.snapshot_sent;

@@ -14,7 +14,7 @@
 #include <memory>
 #include <optional>
 
-#include "base/buffer.hpp"
+#include "protocol/mirror/budget.hpp"
 #include "protocol/mirror/notes.hpp"
 
 namespace tidelock::protocol::mirror {
@@ -34,8 +34,8 @@ class Replica {
     ~State() = default;
   };
 
-  Replica(State& state, Post& post, Id id, MachineId self)
-      : state_(state), post_(post), id_(id), self_(self) {}
+  Replica(State& state, Post& post, Budget& snapshots, Id id, MachineId self)
+      : state_(state), post_(post), snapshots_(snapshots), id_(id), self_(self) {}
 
   // A machine that becomes the host applies all that it has. It must then append an entry.
   void follow(const Placement& placement, Reign reign);
@@ -71,8 +71,11 @@ class Replica {
   };
 
   struct Follower {
+    bool lacks_state() const { return needs_snapshot || snapshot; }
+
     bool is_holder = false;
     bool is_named = false;
+    bool needs_snapshot = false;  // which has to wait its turn
     std::uint64_t stint = 0;
     Index sent = 0;
     Index held = 0;
@@ -100,6 +103,7 @@ class Replica {
 
   State& state_;
   Post& post_;
+  Budget& snapshots_;
   const Id id_;
   const MachineId self_;
   Reign reign_ = 0;

@@ -14,6 +14,7 @@ class Sequencer final : WindowState::Listener {
     Host& host;
     Post& post;
     const Choice& machines;
+    Budget& images;
     const Time& now;  // the running time
     // Also true of a local rank that is dying.
     std::function<bool(Rank)> has_failed;

@@ -85,7 +85,7 @@ class WindowState final : public Replica::State, Server::Host {
   Time time() const { return time_; }
   std::uint64_t answered() const { return answered_; }  // bytes, to all machines
   Bytes bytes() const { return bytes_.all(); }
-  bool wants_tick() const { return server_->wants_tick(); }
+  bool wants_tick() const { return server_->wants_tick() || server_->busy(); }
   const std::map<MachineId, Session>& sessions() const { return sessions_; }
   const std::map<Rank, User>& users() const { return users_; }
 

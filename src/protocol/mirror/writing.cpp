@@ -37,10 +37,10 @@ void Sequencer::follow_writes() {
   const bool is_due =
       state_.is_unwritten() && (around_.now >= write_at_ || urgency == Urgency::kLast ||
                                 (urgency == Urgency::kSoon && !has_failed_to_write_));
-  if (!write_ && (is_due || state_.syncs() > 0)) {
+  if (!write_ && (is_due || state_.syncs() > 0) && around_.images.is_open()) {
     write_at_ = around_.now + timing::kWriteWindowEvery;
     write_ = {{state_.changes(), state_.syncs()}, last_, urgency == Urgency::kLast};
-    if (state_.is_unwritten()) write_->image = std::make_shared<Buffer>(state_.make_image(name_));
+    if (state_.is_unwritten()) write_->image = around_.images.hold(state_.make_image(name_));
     awaited_batch_ = last_;
   }
   if (!write_ || write_->batch > replica_.committed() || std::exchange(write_->has_begun, true))

@@ -1,0 +1,40 @@
+// The survivors of crashes go on without a majority, and a view that only the dead knew of is then
+// lost. If this machine was out of touch before those crashes, such a view may have dropped its
+// copies, and writes may have been saved without them. It must not serve them as the latest.
+#pragma once
+
+#include "protocol/mirror/choice.hpp"
+#include "protocol/now.hpp"
+#include "protocol/timing.hpp"
+
+namespace tidelock::protocol::mirror {
+
+class Absence {
+ public:
+  Absence(const Directory& directory, const Choice& machines)
+      : directory_(directory), machines_(machines) {}
+
+  void woke(Time now) { woke_at_ = now; }
+
+  // Comes before `machines` has the crash. Says whether those that have crashed unheard could have
+  // decided a view by themselves.
+  bool may_have_missed_views(MachineId crashed, Time now) {
+    if (machines_.is_live(crashed) && now - woke_at_ > timing::kSilenceLimit) return false;
+    std::size_t left = 0;
+    for (MachineId id = 0; id < directory_.machines(); ++id) {
+      if (id != crashed && directory_.has_joined(id) && !is_final(machines_.state(id))) ++left;
+    }
+    if (now - last_at_ > directory_.start().expel_after) unheard_ = 0;
+    last_at_ = now;
+    return ++unheard_ > left;
+  }
+
+ private:
+  const Directory& directory_;
+  const Choice& machines_;
+  Time woke_at_ = kLongAgo;
+  std::size_t unheard_ = 0;  // crashes, each within --expel-after of the last
+  Time last_at_ = kLongAgo;
+};
+
+}  // namespace tidelock::protocol::mirror
