@@ -83,6 +83,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | Entry | Subject |
 |---|---|
 | [queues](queues.md) | Tasks over a mirrored window, with no lock held across a round trip |
+| [mirrored-windows](mirrored-windows.md) | One server on three machines, placed by views |
 | [checkpoints](checkpoints.md) | Who decides, where the copies are, and how changes are found |
 | [checkpoints-in-a-changing-job](checkpoints-in-a-changing-job.md) | Stores by slot, failure domains, drains, saves in the background, and saves that every list forgot |
 | [smaller-saves](smaller-saves.md) | Compressing the copies that cross machines |
