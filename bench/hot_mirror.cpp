@@ -120,7 +120,8 @@ void outlive(MPI_Win win, bool of_host, bool is_silence, const std::string& argu
   MPI_Allgather(&own, 2, MPI_INT, all.data(), 2, MPI_INT, MPI_COMM_WORLD);
   const std::vector<int> victims = choose_victims(all, of_host, argument);
   const auto strike = [&](int signal) {
-    for (const int rank : victims) kill(of_host || is_silence ? -all[rank].group : all[rank].pid, signal);
+    for (const int rank : victims)
+      kill(of_host || is_silence ? -all[rank].group : all[rank].pid, signal);
   };
   const bool is_victim = std::ranges::count(victims, me) > 0;
   const bool strikes = me == victims.back();

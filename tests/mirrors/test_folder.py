@@ -17,7 +17,9 @@ def folder(tmp_path):
 @pytest.fixture
 def job(case, folder):
     def run(rule, number, **settings):
-        return case(rule, options=["--checkpoint-dir", folder], folder=folder, job=number, **settings)
+        return case(
+            rule, options=["--checkpoint-dir", folder], folder=folder, job=number, **settings
+        )
 
     return run
 

@@ -65,12 +65,13 @@ bool Choice::are_enough(const Machines& holders) const {
 Choice::Machines Choice::next_holders(const Placement& old, const Machines& ready) const {
   const Machines wanted = best(old.name, ready);
   Machines next = ready;
-  std::ranges::stable_partition(next, [&](MachineId id) { return std::ranges::count(wanted, id); });
+  std::stable_partition(next.begin(), next.end(),
+                        [&](MachineId id) { return std::ranges::count(wanted, id); });
   if (next.size() > kCopies) next.resize(kCopies);
   const auto host = std::ranges::find(next, ready.front());
   if (host != next.end() && !is_draining(*host)) std::rotate(next.begin(), host, host + 1);
   if (is_draining(next.front())) {
-    std::ranges::stable_partition(next, [&](MachineId id) { return !is_draining(id); });
+    std::stable_partition(next.begin(), next.end(), [&](MachineId id) { return !is_draining(id); });
   }
   if (are_enough(next)) return next;
   std::ranges::copy_if(old.holders, std::back_inserter(next),
