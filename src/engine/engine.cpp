@@ -125,6 +125,7 @@ class Loop final : public Engine, Machine::Host {
   const Key& run_name() const override { return run_name_; }
   protocol::Snapshot snapshot() override { return machine_.snapshot(); }
   protocol::MachineHealth health(MachineId id) const override { return machine_.health(id); }
+  protocol::LinkLoad link_load() override { return machine_.link_load(); }
   void set_draining(MachineId id, bool draining) override { machine_.set_draining(id, draining); }
   const wire::WaitNotice& wait_notice(Rank rank) override { return local(rank).wait_notice(); }
   const wire::TimeAccount* time_account(Rank rank) override {

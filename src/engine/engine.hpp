@@ -84,6 +84,7 @@ class Engine {
 
   virtual protocol::Snapshot snapshot() = 0;
   virtual protocol::MachineHealth health(MachineId machine) const = 0;
+  virtual protocol::LinkLoad link_load() = 0;
   virtual void set_draining(MachineId machine, bool draining) = 0;
   virtual const wire::WaitNotice& wait_notice(Rank rank) = 0;
   virtual const wire::TimeAccount* time_account(Rank rank) = 0;  // null if it has no mailbox

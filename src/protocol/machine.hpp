@@ -110,6 +110,7 @@ class Machine : Membership::Host,
   LeaseClock& lease_clock() { return lease_clock_; }
   MachineState state(MachineId machine) const override { return peers_[machine].state; }
   const MachineHealth& health(MachineId machine) const { return peers_[machine].health; }
+  LinkLoad link_load() { return monitor_.link_load(); }
   void set_draining(MachineId machine, bool draining);
 
   // The first ranks have an error handler from their start, and so even before MPI_Init.

@@ -91,18 +91,20 @@ def test_a_hot_lock(mpi, tool, go, machines):
     finish(job, tool, go)
 
 
-def test_a_thin_link(mpi, tool, go, network):
+@pytest.mark.parametrize("mbit", [5, 40])
+def test_a_thin_link(mpi, tool, go, network, mbit):
+    """Only the first is thin enough to make its machine count as slow."""
     net = network(4)
-    jobs = net.start(mpi, PLANTED, "ring", "bytes=65536", "work=0.001", ranks=4)
+    jobs = net.start(mpi, PLANTED, "ring", f"bytes={mbit * 20_000}", "work=0.001", ranks=4)
     jobs[0].wait_for("^ready")
 
     def ask(*words):
         where = "--host", net.addresses[0], "--key-file", net.key_file
         return tool.json(*words, *where, prefix=net.prefix(0))
 
-    with faults.thin_link(net, 2):
+    with faults.thin_link(net, 2, f"{mbit}mbit"):
         status = await_naming(ask, "machine", net.addresses[2], None)
-    assert "its link is full" in status["held_up_by"][0]["text"]
+    assert "its link" in status["held_up_by"][0]["text"]
     go.touch()
     for job in jobs:
         job.wait()

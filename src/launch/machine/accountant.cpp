@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <cmath>
+
 #include "base/affinity.hpp"
 #include "base/clock.hpp"
 #include "base/format.hpp"
@@ -46,12 +48,24 @@ void Accountant::Tally::add(const RankMeter::Span& span) {
     awaited[span.awaited] += span.awaited_seconds;
 }
 
+void Accountant::LinkTally::add(const protocol::LinkLoad& load) {
+  ++count;
+  log_round_trips += std::log(load.round_trip_us);
+  kbit += load.kbit;
+}
+
+LinkUse Accountant::LinkTally::mean() const {
+  if (count == 0) return {};
+  return {std::round(std::exp(log_round_trips / count)) / 1000, std::round(kbit / count) / 1000};
+}
+
 Accountant::Accountant(const Plan& plan, MachineId self)
     : plan_(plan),
       self_(self),
       cores_(allowed_processors()),
       began_(read_clock()),
       restarts_(self),
+      ticked_at_(began_),
       read_at_(began_),
       recorded_at_(began_) {}
 
@@ -158,8 +172,13 @@ void Accountant::read_all(Time now) {
 }
 
 void Accountant::tick(Time now) {
-  if (now - read_at_ < kReadEvery) return;
+  if (now - ticked_at_ < kReadEvery) return;
+  ticked_at_ = now;
   read_all(now);
+  if (const protocol::LinkLoad load = engine_->link_load(); load.round_trip_us > 0) {
+    link_.add(link_lately_.emplace_back(load));
+    if (std::ssize(link_lately_) > kLately / kReadEvery) link_lately_.pop_front();
+  }
   const Time shortest = plan_.is_ensemble() ? kShortestInFolder : kShortestRecord;
   if (now - recorded_at_ >= std::clamp((now - began_) / kAgePerRecord, shortest, kLongestRecord))
     record(false);
@@ -216,7 +235,9 @@ Json Accountant::describe() {
     const Crew crew = crew_of(world, true);
     if (crew.ranks > 0) crews.emplace_back(crew)["unsaved"] = world.standing.describe_unsaved(now);
   }
-  return {{"spent", spent_}, {"crews", crews}};
+  LinkTally link;
+  for (const protocol::LinkLoad& load : link_lately_) link.add(load);
+  return {{"spent", spent_}, {"crews", crews}, {"link", link.mean()}};
 }
 
 Json Accountant::describe_cores() const {
@@ -272,6 +293,7 @@ void Accountant::record(bool is_last) {
                  {"spent", spent_},
                  {"steps", rounded_seconds(from_seconds(steps_))},
                  {"cores", describe_cores()},
+                 {"link", link_.mean()},
                  {"crews", std::move(crews)}});
   if (!is_last) record.update(describe_unsaved(now));
   for (const auto& [name, at] : milestones_) {

@@ -55,6 +55,15 @@ class Accountant {
     Time lately_length{};
   };
 
+  struct LinkTally {
+    double count = 0;
+    double log_round_trips = 0;
+    double kbit = 0;
+
+    void add(const protocol::LinkLoad& load);
+    LinkUse mean() const;
+  };
+
   struct World {
     WorldId id{};
     std::string group;
@@ -86,7 +95,10 @@ class Accountant {
   Spent spent_;
   double steps_ = 0;
   Time ranks_on_core_{};
+  LinkTally link_;
+  std::deque<protocol::LinkLoad> link_lately_;
   std::map<std::string, Time> milestones_;
+  Time ticked_at_;
   Time read_at_;
   double computing_read_ = 0;  // by then
   Time recorded_at_;

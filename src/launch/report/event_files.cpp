@@ -36,6 +36,7 @@ std::optional<Event> parse(std::string_view text) try {
               .seconds_lost = record.value("seconds_lost", 0.0),
               .is_estimate = record.value("estimated", false),
               .spent = record.value("spent", Spent{}),
+              .link = record.value("link", LinkUse{}),
               .crews = record.value("crews", std::vector<Crew>{}),
               .unsaved = record.value("unsaved", Json()),
               .checkpoints = record.value("checkpoints", Json())};

@@ -39,6 +39,7 @@ struct Event {
   std::optional<std::uint64_t> steps_lost;
   bool is_estimate = false;
   Spent spent;
+  LinkUse link;
   std::vector<Crew> crews;
   Json unsaved;
   Json checkpoints;

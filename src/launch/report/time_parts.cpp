@@ -28,6 +28,11 @@ Json holdups_of(const Report& report) {
           (spell.end.value_or(end) - spell.start) / (end - history.jobs[job].start);
       if (spell.job == job && share >= kLeastSlowShare) slow[spell.host] = spell.reason;
     }
+    std::map<std::string, LinkUse> links;
+    for (const auto& [key, machine] : history.time.machines) {
+      if (machine.job == job) links[machine.host] = machine.last.link;
+    }
+    slow.merge(find_full_links(links));
     for (Json& holdup : find_holdups(history.time.crews_of(job), slow))
       all.emplace_back(std::move(holdup))["job"] = history.jobs[job].id;
   }

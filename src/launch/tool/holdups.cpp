@@ -200,6 +200,30 @@ Json find_holdups(const std::vector<Crew>& crews, const std::map<std::string, st
   return list;
 }
 
+// The health of a machine leaves these out, since the job's own traffic may be what fills them.
+std::map<std::string, std::string> find_full_links(const std::map<std::string, LinkUse>& links) {
+  constexpr double kLeastMs = 1;
+  constexpr double kTimesWorse = 8;
+  constexpr double kLeastMbit = 1;
+  std::vector<double> round_trips;
+  for (const auto& [host, link] : links) {
+    if (link.round_trip_ms > 0) round_trips.push_back(link.round_trip_ms);
+  }
+  if (round_trips.size() < 3) return {};  // one path does not say which end is at fault
+  std::ranges::sort(round_trips);
+  const double typical = round_trips[round_trips.size() / 2];
+  std::map<std::string, std::string> full;
+  for (const auto& [host, link] : links) {
+    if (link.mbit < kLeastMbit || link.round_trip_ms < std::max(kLeastMs, kTimesWorse * typical))
+      continue;
+    full[host] = formatted(
+        "packets queue on its link at {:.0f} Mbit/s: a round trip takes {:.1f} ms, where {:.2f} ms "
+        "is typical",
+        link.mbit, link.round_trip_ms, typical);
+  }
+  return full;
+}
+
 std::vector<Crew> sum_by_group(const std::vector<Crew>& crews) {
   std::map<std::string, Crew, decltype(&comes_before)> groups(comes_before);
   for (const Crew& crew : crews) {

@@ -12,6 +12,9 @@ namespace tidelock::launch {
 // as `text`. The worst comes first. `slow` has the reason of each machine that is known to be slow.
 Json find_holdups(const std::vector<Crew>& crews, const std::map<std::string, std::string>& slow);
 
+// The hosts at whose links packets queue, as at no other's, each with a reason.
+std::map<std::string, std::string> find_full_links(const std::map<std::string, LinkUse>& links);
+
 // The sums of each team or member, in the order of their numbers. Empty in any other job.
 std::vector<Crew> sum_by_group(const std::vector<Crew>& crews);
 // "team 2" comes before "team 10".

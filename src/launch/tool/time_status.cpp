@@ -90,6 +90,7 @@ std::string share_rows(const Json& all) {
 void add_time(Json& status, const std::vector<Json>& books) {
   std::vector<Crew> crews;
   std::map<std::string, std::string> slow;
+  std::map<std::string, LinkUse> links;
   std::map<std::string, double> paces;
   LossCost cost(status.at("checkpoints"), status.at("seconds"));
   Spent recent;
@@ -99,6 +100,7 @@ void add_time(Json& status, const std::vector<Json>& books) {
     if (books[id].is_null()) continue;
     Json& machine = status["machines"][id];
     if (machine.contains("slow")) slow[machine.at("name")] = machine["slow"].at("reason");
+    links[machine.at("name")] = machine["link"] = books[id].at("link");
     Spent own;
     for (const Json& each : books[id].at("crews")) {
       Crew& crew = crews.emplace_back(each.get<Crew>());
@@ -112,6 +114,7 @@ void add_time(Json& status, const std::vector<Json>& books) {
     recent.add(own);
     spent.add(books[id].at("spent"));
   }
+  slow.merge(find_full_links(links));
   Json groups = Json::array();
   for (const Crew& sum : sum_by_group(crews)) {
     groups.push_back({{"name", sum.group},

@@ -50,6 +50,13 @@ std::string describe_shares(const Spent& spent);
 
 std::string describe_duration(double seconds);
 
+// A machine's link, over some span of time.
+struct LinkUse {
+  double round_trip_ms = 0;  // the geometric mean, which one stall hardly moves
+  double mbit = 0;           // a second, in the busier direction
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkUse, round_trip_ms, mbit)
+
 // The ranks that one world has on one machine, over some span of time.
 struct Crew {
   std::string host;

@@ -32,6 +32,12 @@ struct Slowness {
   friend bool operator==(const Slowness&, const Slowness&) = default;
 };
 
+// Of a machine's better paths, and of all its links one way, in the last period.
+struct LinkLoad {
+  std::uint32_t round_trip_us = 0;  // zero until one has been measured
+  std::uint32_t kbit = 0;
+};
+
 struct MachineHealth {
   Slowness slowness;
   bool draining = false;

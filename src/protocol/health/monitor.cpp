@@ -55,6 +55,11 @@ bool Monitor::has_sound_path() {
   return !loses_too_much_ && late_periods_ * kPeriod < timing::kPairBound;
 }
 
+LinkLoad Monitor::link_load() {
+  const std::lock_guard lock(mutex_);
+  return {vitals_.round_trip_us, kbit_};
+}
+
 Slowness Monitor::end_period(const Surroundings& surroundings) {
   const std::lock_guard lock(mutex_);
   const Time now = clock_();
@@ -65,7 +70,7 @@ Slowness Monitor::end_period(const Surroundings& surroundings) {
   const Time length = now - *began;
   const std::uint64_t bytes = std::max(advance(bytes_sent_, surroundings.bytes_sent),
                                        advance(bytes_received_, surroundings.bytes_received));
-  const auto kbit = static_cast<std::uint32_t>(8 * bytes / (length / 1ms));
+  const auto kbit = kbit_ = static_cast<std::uint32_t>(8 * bytes / (length / 1ms));
   const PathReading paths = paths_.end_period(surroundings.trusted);
   if (!paths.quickest.empty()) {
     vitals_.round_trip_us = paths.round_trip_us;

@@ -38,6 +38,7 @@ class Monitor {
   Slowness end_period(const Surroundings& surroundings);
   // Whether most packets arrive, and some came back within a lease not long ago.
   bool has_sound_path();
+  LinkLoad link_load();
 
  private:
   static constexpr int kPeriodsOfAPeak = 16;
@@ -51,6 +52,7 @@ class Monitor {
   std::vector<MachineId> load_test_peers_;
   Judge judge_;
   Vitals vitals_;
+  std::uint32_t kbit_ = 0;
   double mean_kbit_ = 0;
   int late_periods_ = 0;  // in a row
   bool loses_too_much_ = false;
