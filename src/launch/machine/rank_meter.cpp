@@ -49,7 +49,7 @@ RankMeter::Reading RankMeter::take_reading(const wire::TimeAccount& account, Tim
   const Time opened = bounded(account.opened_at);
   if (opened != Time{}) {
     for (std::size_t use = 0; use < wire::kUses; ++use)
-      next.spent[use] = bounded(account.spent[use]);
+      next.spent[use] = std::clamp(account.spent[use].load(), -now, now);
     const Use use = account.use;
     next.spent[index_of(use)] += now - bounded(account.since);
   }

@@ -3,21 +3,33 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <limits>
 #include <utility>
+
+#include "base/scramble.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
-constexpr int kWaitPerAllowance = 256;
+// A sample and a label each cost 100 to 400 ns.
+constexpr Time kWaitPerSample = 200us;
+constexpr int kWaitPerAllowance = 1024;
+constexpr int kTimesRarerInCrowd = 10;  // where many ranks wait at once on each core
 constexpr Time kMostAllowance = 50us;
+constexpr int kRarestSample = 256;
+constexpr int kLongWaitOverMean = 16;
+// A sample that would stand for more has met a stop, which says nothing of the other waits.
+constexpr Time kMostForOthers = 100ms;
 // A rank that is no longer awaited loses its lead after this much waiting for others.
 constexpr Time kLongestLead = 1s;
 // Slower polls have the program's own work between them.
 constexpr Time kLongestIdlePoll = 1us;
 
 wire::TimeAccount* account = nullptr;
+int sample_weight = 1;
+int thrift = 1;
 
 void add(std::atomic<Time>& total, Time more) {
   total.store(total.load(kRelaxed) + more, kRelaxed);
@@ -46,11 +58,32 @@ void vote_for(Rank rank, Time length) {
   lead = std::min(std::chrono::abs(next), kLongestLead);
 }
 
-void end_wait(Rank awaited, Time in_vain_at, Time now) {
-  const Time length = turn_to(Use::kComputing, now);
-  add(account->polled_in_vain, std::max(length - (now - in_vain_at), 0ns));
+void note_wait(Rank awaited, Time length, Time in_vain) {
+  add(account->polled_in_vain, in_vain);
   vote_for(awaited, length);
-  idleness.allowance = std::min(idleness.allowance + length / kWaitPerAllowance, kMostAllowance);
+  idleness.allowance =
+      std::min(idleness.allowance + length / (kWaitPerAllowance * thrift), kMostAllowance);
+}
+
+// For waits that the account has taken for computing.
+void credit(Use use, Rank awaited, Time length, Time in_vain) {
+  if (!is_computing()) return;
+  add(account->spent[static_cast<std::size_t>(Use::kComputing)], -length);
+  add(account->spent[static_cast<std::size_t>(use)], length);
+  note_wait(awaited, length, in_vain);
+}
+
+void take_sample(Time length, Time in_vain) {
+  const Time per_sample = kWaitPerSample * thrift;
+  static Time mean = per_sample;
+  const auto for_all = [](Time own) {
+    return own + std::min((sample_weight - 1) * own, kMostForOthers);
+  };
+  credit(idleness.use, idleness.awaited, for_all(length), for_all(in_vain));
+  mean += (std::min(length, 2 * per_sample) - mean) / 8;
+  sample_weight =
+      static_cast<int>(std::clamp<Time::rep>(per_sample / (mean + 1ns), 1, kRarestSample));
+  idleness.long_wait = std::clamp(kLongWaitOverMean * mean, Idleness::kLeastLongWait, per_sample);
 }
 
 void set(wire::TimeAccount::Mark& mark, std::int64_t step, Time age) {
@@ -61,7 +94,8 @@ void set(wire::TimeAccount::Mark& mark, std::int64_t step, Time age) {
 
 }  // namespace
 
-void open_account(wire::TimeAccount& own) {
+void open_account(wire::TimeAccount& own, bool is_crowded) {
+  thrift = is_crowded ? kTimesRarerInCrowd : 1;
   account = &own;
   own.awaited = kNobody;
   own.step = -1;
@@ -96,24 +130,42 @@ void note_restored(std::string_view name, std::int64_t step, Time age) {
   note_saved(name, step, 0s);  // nothing has been computed since
 }
 
-Resting::Resting() : counts_(is_computing()) {
-  if (counts_) turn_to(idleness.use, idleness.in_vain_at = read_clock());
+void Polling::open() {
+  if (!is_computing()) return;
+  if (idleness.began == Time{} || idleness.began == Idleness::kNotPolling)
+    idleness.began = idleness.in_vain_at = read_clock();
+  idleness.is_open = true;
+  turn_to(idleness.use, idleness.began);
 }
 
-Resting::~Resting() {
-  if (counts_) end_wait(idleness.awaited, idleness.in_vain_at, read_clock());
+void Polling::end() {
+  const Time began = std::exchange(idleness.began, Idleness::kNotPolling);
+  if (!idleness.is_timed) idleness.until_sample = std::numeric_limits<int>::max();
+  const bool is_sample = idleness.until_sample <= 0;
+  if (!idleness.is_open && !is_sample) return;
+  const Time now = read_clock();
+  const Time in_vain = std::min(idleness.in_vain_at, now) - began;
+  if (std::exchange(idleness.is_open, false)) {
+    note_wait(idleness.awaited, turn_to(Use::kComputing, now), in_vain);
+  } else if (is_computing()) {
+    take_sample(now - began, in_vain);
+  }
+  // At random, so that samples do not keep step with the program.
+  if (is_sample) {
+    idleness.until_sample = 1 + static_cast<int>(scramble(now.count()) % (2 * sample_weight - 1));
+  }
 }
 
-void note_wait(Use use, Rank awaited, Time began, Time ended) {
-  if (!is_computing() || account->since.load(kRelaxed) > began) return;
-  turn_to(use, began);
-  end_wait(awaited, ended, ended);
+void credit_waits_at_gates(Rank owner) {
+  const Time length = std::exchange(idleness.at_gates, 0ns);
+  credit(Use::kLock, owner, length, length);
 }
 
 void yield_in_vain() {
-  const Time began = read_clock();
+  const Polling polling;
   sched_yield();
-  note_wait(Use::kOtherWait, kNobody, began, read_clock());
+  idleness.in_vain_at = Time::max();
+  idleness.polls = 0;
 }
 
 void end_run_of_polls() {
@@ -123,8 +175,9 @@ void end_run_of_polls() {
   const Time now = read_clock();
   const Time last = std::exchange(began, now);
   const unsigned polls = idleness.polls - std::exchange(polls_then, idleness.polls);
-  if (polls <= idleness.polls && now - last < polls * kLongestIdlePoll)
-    note_wait(Use::kOtherWait, kNobody, last, now);
+  const bool is_unbroken = polls <= idleness.polls && account->since.load(kRelaxed) <= last;
+  if (is_unbroken && now - last < polls * kLongestIdlePoll)
+    credit(Use::kOtherWait, kNobody, now - last, now - last);
 }
 
 }  // namespace tidelock::mpi::port

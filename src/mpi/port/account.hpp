@@ -13,7 +13,7 @@ using wire::Use;
 
 inline constexpr Rank kNobody = kMostRanks;
 
-void open_account(wire::TimeAccount& account);
+void open_account(wire::TimeAccount& account, bool is_crowded);
 
 // All the time of a scope, waits included. The outermost counts.
 class Spending {
@@ -32,32 +32,67 @@ void note_step(std::int64_t step);
 void note_saved(std::string_view name, std::int64_t step, Time age);
 void note_restored(std::string_view name, std::int64_t step, Time age);
 
-// The rest is for the code that waits.
+// The rest is for the code that waits. Timing every wait would slow short calls by several percent.
+// So only long ones are timed exactly. Of the short ones, a few stand for all.
 struct Idleness {
+  static constexpr Time kLeastLongWait = 50us;
+  static constexpr Time kNotPolling = Time::max();
+
   bool is_timed = false;  // this thread
+  bool is_open = false;   // the account shows the present wait
+  int until_sample = 1;
+  Time long_wait = kLeastLongWait;
   Use use = Use::kOtherWait;
   Rank awaited = kNobody;
   // Finding those two takes time too. Each wait earns a small part of its length for that.
   Time allowance{};
-  Time in_vain_at{};  // the last poll that found nothing
+  Time began = kNotPolling;  // zero until the clock has been read
+  Time in_vain_at{};         // the last poll that found nothing
+  Time at_gates{};           // that the account does not have yet
   unsigned polls = 0;
+
+  bool can_afford_label() const { return allowance > (until_sample <= 1 ? 0us : 2us); }
 };
 [[gnu::tls_model("initial-exec")]] inline thread_local constinit Idleness idleness;
 
-// Surrounds polling and sleeping.
-class Resting {
+// Surrounds a wait that may well be short.
+class Polling {
  public:
-  Resting();
-  ~Resting();
-  Resting(const Resting&) = delete;
-  Resting& operator=(const Resting&) = delete;
+  Polling() {
+    idleness.began = --idleness.until_sample > 0 ? Time{} : idleness.in_vain_at = read_clock();
+  }
+  ~Polling() {
+    if (idleness.is_open || idleness.until_sample <= 0) end();
+    idleness.began = Idleness::kNotPolling;
+  }
+  Polling(const Polling&) = delete;
+  Polling& operator=(const Polling&) = delete;
+
+  static void found_nothing(Time now) {
+    idleness.in_vain_at = now;
+    if (idleness.began == Time{}) idleness.began = now;
+    if (now - idleness.began > idleness.long_wait && !idleness.is_open) open();
+  }
 
  private:
-  bool counts_;
+  friend class Resting;
+  static void open();
+  static void end();
 };
 
-// For a wait that has timed itself, by polling.
-void note_wait(Use use, Rank awaited, Time began, Time ended);
+// Surrounds a sleep, which may follow polling.
+class Resting {
+ public:
+  Resting() { Polling::open(); }
+  ~Resting() { Polling::end(); }
+  Resting(const Resting&) = delete;
+  Resting& operator=(const Resting&) = delete;
+};
+
+void credit_waits_at_gates(Rank owner);
+inline void note_wait_at_gate(Rank owner, Time length) {
+  if ((idleness.at_gates += length) > Idleness::kLeastLongWait) credit_waits_at_gates(owner);
+}
 
 // For a poll that has found nothing, where others may then keep the core for long.
 void yield_in_vain();

@@ -133,7 +133,7 @@ void attach() {
   }
   mailbox->life_sign.show();
   channel.mailbox = mailbox;
-  open_account(mailbox->account);
+  open_account(mailbox->account, channel.page->pacing.crowded);
   channel.worker = &channel.page->workers[mailbox->worker];
   channel.outbox = wire::QueueWriter(&mailbox->outbox);
   channel.inbox = wire::QueueReader(&mailbox->inbox);

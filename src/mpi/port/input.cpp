@@ -105,7 +105,7 @@ bool waits_alone() {
 template <class Ready>
 void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullptr,
                 Time least = 0s) {
-  const Resting resting;
+  const Polling polling;
   const Waiting waiting(!channel.page->pacing.crowded && waits_alone() &&
                         reason == Mailbox::kForInput && condition == nullptr && least == 0s);
   const auto comes_within = [&](Time limit) {
@@ -120,6 +120,7 @@ void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullpt
   if (condition != nullptr) condition->before_sleep();
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (comes_within(kLongestStore)) return;
+  const Resting resting;
   futex_wait(asleep, expected, kLongestSleep);
 }
 

@@ -41,7 +41,8 @@ class Patience {
 
   // Lets a moment pass after a poll that found nothing. Returns false when it is time to sleep.
   bool linger() {
-    const Time now = idleness.in_vain_at = read_clock();
+    const Time now = read_clock();
+    Polling::found_nothing(now);
     if (!std::exchange(waiting_, true)) started_ = yielded_ = now;
     if (now - started_ > poll_for_) return false;
     if (shares_core() || now - yielded_ >= kYieldEvery) {

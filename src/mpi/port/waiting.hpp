@@ -41,7 +41,7 @@ class Waiting {
   template <class Describe>
   void note(Describe describe) {
     if (is_due()) post(describe());
-    if (idleness.allowance <= 0ns || idleness.use == Use::kAnswer) return;
+    if (!idleness.can_afford_label() || idleness.use == Use::kAnswer) return;
     const Time began = read_clock();
     label(describe(), began);
   }

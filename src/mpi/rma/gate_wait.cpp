@@ -43,7 +43,7 @@ GateWait::GateWait(const protocol::GateUser& user, LinePlace& turn)
       obstacle_(user.obstacle()) {}
 
 GateWait::~GateWait() {
-  port::note_wait(port::Use::kLock, turn_.owner, began_, now_);
+  port::note_wait_at_gate(turn_.owner, now_ - began_);
   if (!ticket_) return;
   turn_.began = now_;
   turn_.passes = 0;
