@@ -42,8 +42,9 @@ TIME_LIMIT_STATUS = 124
 class Outcome:
     def __init__(self, settings: argparse.Namespace, folder: Path) -> None:
         records = [json.loads(path.read_text()) for path in folder.glob("hosts/*/record.json")]
-        if not (folder / "summary.json").exists():
-            is_late = any(record["status"] == TIME_LIMIT_STATUS for record in records)
+        # On SIGTERM the ensemble may still write a summary, of the part that it has done.
+        is_late = any(record["status"] == TIME_LIMIT_STATUS for record in records)
+        if is_late or not (folder / "summary.json").exists():
             why = "reached --time-limit" if is_late else "has no summary.json"
             sys.exit(f"{folder} {why}; see the logs under it, and `tidelock report` of its events")
         if settings.self and len(records) < len(settings.hosts):

@@ -116,6 +116,21 @@ def test_saves_that_are_too_frequent(mpi, tool, go):
     assert named(finish(job, tool, go)) == [("saves", None, None)]
 
 
+def test_a_slow_rank_is_not_mistaken_for_the_saves_that_wait_for_it(mpi, tool, go):
+    job = start(mpi, "saves", "slow=3", "work=0.3", "times=5", "bytes=8")
+    await_naming(tool.json, "rank", job.hosts[3], 3)
+    finish(job, tool, go)
+
+
+def test_a_stopped_rank_and_a_silent_machine(mpi, tool, go):
+    job = start(mpi, "hangs", options=["--expel-after", 120])
+    tool("fault", "pause", "--rank", 0, "--for", 0)
+    eventually(lambda: "it is stopped by a signal" in tool("status").stdout.splitlines()[2])
+    tool("fault", "silence", "--machine", 2)
+    both = [("rank", job.hosts[0], 0), ("machine", job.hosts[4], None)]
+    eventually(lambda: named(tool.json("status"))[:2] == both)
+
+
 @pytest.mark.parametrize("case", ["steps", "ring", "locks"])
 def test_an_even_job_names_nobody(mpi, tool, go, case):
     job = start(mpi, case, "work=0.7" if case == "locks" else "work=1")
@@ -128,7 +143,6 @@ def test_an_even_job_names_nobody(mpi, tool, go, case):
 @pytest.mark.parametrize(
     "arguments", ["steps", "steps polls=1", "locks target=1", "saves bytes=5e7"], ids=str.strip
 )
-@pytest.mark.whole_cores
 def test_shares_agree_with_the_programs_own_timers(mpi, tool, go, arguments):
     work = "work=0.1" if "locks" in arguments else "work=0.5"
     job = start(mpi, *arguments.split(), "slow=0", work, ranks=3)

@@ -198,8 +198,10 @@ Crew Accountant::crew_of(const World& world, bool only_lately) const {
     Tally tally = only_lately ? Tally{} : books.all;
     for (std::size_t i = 0; only_lately && i < books.lately.size(); ++i) tally.add(books.lately[i]);
     if (tally.spent.total() <= 0) continue;  // a spare
-    if (crew.ranks++ == 0 ||
-        tally.spent.share(&Spent::waiting) < crew.of_busiest.share(&Spent::waiting)) {
+    const auto held = [](const Spent& own) {
+      return own.share(&Spent::waiting) + own.share(&Spent::saving);
+    };
+    if (crew.ranks++ == 0 || held(tally.spent) < held(crew.of_busiest)) {
       crew.busiest = rank;
       crew.of_busiest = tally.spent;
     }

@@ -17,7 +17,8 @@ std::size_t index_of(Use use) { return std::min(static_cast<std::size_t>(use), w
 void set_apart_waits_for_core(Spent& spent, double running, double ready, double polled_in_vain) {
   const double plain = spent.computing + spent.waiting;
   if (plain <= 0) return;
-  const double lacking = std::max(ready * plain / spent.total() - polled_in_vain, 0.0);
+  const double spun = std::clamp(running - (spent.total() - spent.waiting), 0.0, polled_in_vain);
+  const double lacking = std::max(ready * plain / spent.total() - (polled_in_vain - spun), 0.0);
   const double from_computing = std::clamp(spent.computing - running, 0.0, lacking);
   const double from_waits = std::min(lacking - from_computing, spent.waiting);
   for (const Spent::Kind& kind : Spent::kWaits)
@@ -81,7 +82,7 @@ RankMeter::Span RankMeter::read(const wire::TimeAccount& account, Time now) {
   return {.length = now - before.at,
           .spent = spent,
           .awaited = account.awaited,
-          .awaited_seconds = std::min(growth(before.for_awaited, last_.for_awaited), spent.waiting),
+          .awaited_seconds = growth(before.for_awaited, last_.for_awaited),
           .steps = last_.steps - before.steps,
           .on_core = std::max(last_.on_core - before.on_core, 0ns)};
 }

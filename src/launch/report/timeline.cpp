@@ -313,7 +313,8 @@ Panel team_panel(const Report& report) {
 // Waiting is the background, and so comes last.
 auto kinds_as_drawn() {
   auto kinds = Spent::kKinds;
-  std::stable_partition(kinds.begin(), kinds.end(), [](auto kind) { return kind.seconds != &Spent::waiting; });
+  std::stable_partition(kinds.begin(), kinds.end(),
+                        [](auto kind) { return kind.seconds != &Spent::waiting; });
   return kinds;
 }
 

@@ -18,7 +18,7 @@ constexpr double kAlike = 0.1;
 // A window is named if this part of all waits at windows is for its rank.
 constexpr double kMostOf = 0.6;
 
-using Crews = std::vector<const Crew*>;
+using Crews = std::vector<Crew>;
 
 struct Holdup {
   std::string cause;
@@ -40,13 +40,26 @@ std::string describe_busy(const Spent& own, const Spent& others, const char* who
                    percent(others.share(&Spent::waiting)));
 }
 
+// Ranks meet in a save. What one spends there beyond the last to come is a wait for that one.
+void count_meetings_as_waits(Crews& crews) {
+  double least = 1;
+  for (const Crew& crew : crews) least = std::min(least, crew.of_busiest.share(&Spent::saving));
+  for (Crew& crew : crews) {
+    for (Spent* spent : {&crew.spent, &crew.of_busiest}) {
+      const double meeting = std::max(spent->saving - least * spent->total(), 0.0);
+      spent->saving -= meeting;
+      spent->waiting += meeting;
+    }
+  }
+}
+
 class Search {
  public:
   explicit Search(const Crews& crews) : crews_(crews) {
-    for (const Crew* crew : crews) {
-      all_.add(crew->spent);
-      ranks_ += crew->ranks;
-      by_host_[crew->host].add(crew->spent);
+    for (const Crew& crew : crews) {
+      all_.add(crew.spent);
+      ranks_ += crew.ranks;
+      by_host_[crew.host].add(crew.spent);
     }
   }
 
@@ -68,7 +81,7 @@ class Search {
  private:
   void add(Holdup holdup) {
     holdup.seconds = holdup.share * all_.total();
-    if (!crews_[0]->group.empty()) holdup.groups = {crews_[0]->group};
+    if (!crews_[0].group.empty()) holdup.groups = {crews_[0].group};
     found_.push_back(std::move(holdup));
   }
 
@@ -77,7 +90,7 @@ class Search {
     if (all_.share(&Spent::at_windows) < kLeastShare || 2 * all_.at_windows < all_.waiting)
       return false;
     std::map<Rank, double> awaited;
-    for (const Crew* crew : crews_) awaited[crew->awaited] += crew->awaited_seconds;
+    for (const Crew& crew : crews_) awaited[crew.awaited] += crew.awaited_seconds;
     const auto& [rank, seconds] =
         *std::ranges::max_element(awaited, {}, &std::pair<const Rank, double>::second);
     if (ranks_ < 3 || seconds < kMostOf * all_.at_windows) return false;
@@ -101,22 +114,22 @@ class Search {
       return (all_ - own).share(&Spent::waiting) - own.share(&Spent::waiting) -
              own.share(&Spent::recovering);
     };
-    for (const Crew* crew : crews_) {
-      if (2 * crew->of_busiest.total() * ranks_ < all_.total()) continue;  // it was hardly there
-      const Spent& host = by_host_.at(crew->host);
-      const double least = crew->of_busiest.share(&Spent::waiting);
-      if (crew->ranks > 1 && host.share(&Spent::waiting) - least <= kAlike) {
-        if (gap(host) < kLeastShare || std::ranges::count(found_, crew->host, &Holdup::host) > 0)
+    for (const Crew& crew : crews_) {
+      if (2 * crew.of_busiest.total() * ranks_ < all_.total()) continue;  // it was hardly there
+      const Spent& host = by_host_.at(crew.host);
+      const double least = crew.of_busiest.share(&Spent::waiting);
+      if (crew.ranks > 1 && host.share(&Spent::waiting) - least <= kAlike) {
+        if (gap(host) < kLeastShare || std::ranges::count(found_, crew.host, &Holdup::host) > 0)
           continue;
         add({"machine",
-             crew->host,
+             crew.host,
              {},
              describe_busy(host, all_ - host, "its ranks", ""),
              gap(host)});
-      } else if (const double lead = gap(crew->of_busiest);
-                 lead >= std::max(kLeastShare, least) && stands_out(crew->of_busiest)) {
-        add({"rank", crew->host, crew->busiest,
-             describe_busy(crew->of_busiest, all_ - crew->of_busiest, "it", "s"), lead});
+      } else if (const double lead = gap(crew.of_busiest);
+                 lead >= std::max(kLeastShare, least) && stands_out(crew.of_busiest)) {
+        add({"rank", crew.host, crew.busiest,
+             describe_busy(crew.of_busiest, all_ - crew.of_busiest, "it", "s"), lead});
       }
     }
   }
@@ -187,9 +200,10 @@ Json find_holdups(const std::vector<Crew>& crews, const std::map<std::string, st
   std::vector<Holdup> holdups;
   std::map<std::uint32_t, Crews> together;  // an attempt, or all ranks of a job without any
   for (const Crew& crew : crews) {
-    if (crew.ranks > 0) together[crew.group.empty() ? 0 : crew.world].push_back(&crew);
+    if (crew.ranks > 0) together[crew.group.empty() ? 0 : crew.world].push_back(crew);
   }
-  for (const auto& [world, own] : together) {
+  for (auto& [world, own] : together) {
+    count_meetings_as_waits(own);
     for (Holdup& holdup : Search(own).run(slow)) holdups.push_back(std::move(holdup));
   }
   blame_machines(holdups, crews);

@@ -1,6 +1,7 @@
 #include "launch/tool/time_status.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/format.hpp"
 #include "launch/tool/holdups.hpp"
@@ -39,6 +40,56 @@ Json describe_progress(const Json& status, double steps) {
           {"steps_per_second", steps},
           {"stalled_ranks", stalled},
           {"stalled_seconds", longest}};
+}
+
+// These need no account of time to show, and come before all that does.
+Json find_standstills(const Json& status) {
+  Json found = Json::array();
+  const auto add = [&](const char* cause, const Json& rank, const Json& host,
+                       const std::string& text) {
+    found.push_back({{"cause", cause},
+                     {"rank", rank},
+                     {"host", host},
+                     {"groups", Json::array()},
+                     {"share", 1.0},
+                     {"text", text}});
+  };
+  std::set<Rank> awaited;
+  bool has_deadlock = false;
+  for (const Json& stall : status.at("stalls")) {
+    for (const Rank rank : stall.at("held_up_by")) awaited.insert(rank);
+    has_deadlock |= stall.at("held_up_by").empty() && stall.at("seconds") >= kLongStall;
+  }
+  std::set<std::string> silent;
+  for (const Json& rank : status.at("rank_states")) {
+    const std::string host = rank.at("host");
+    if (rank.at("state") == "stopped" && awaited.contains(rank.at("rank"))) {
+      add("rank", rank["rank"], host,
+          formatted("rank {} on {}: it is {}", to_text(rank["rank"]), host,
+                    describe_halt(rank.at("cause"))));
+    }
+    if (rank.at("state") == "unknown") silent.insert(host);
+  }
+  for (const Json& machine : status.at("machines")) {
+    const std::string host = machine.at("name");
+    if ((machine.at("state") == "unreachable" || machine.at("state") == "cut_off") &&
+        silent.erase(host) > 0)
+      add("machine", {}, host, formatted("machine {}: it does not answer", host));
+  }
+  if (has_deadlock) add("deadlock", {}, {}, "a deadlock: ranks wait only for each other");
+  return found;
+}
+
+Json all_holdups(Json first, const Json& rest) {
+  const Json standstills = first;
+  for (const Json& holdup : rest) {
+    const auto is_alike = [&](const Json& other) {
+      return other.at("host") == holdup.at("host") && other.at("rank") == holdup.at("rank") &&
+             other.at("cause") == holdup.at("cause");
+    };
+    if (std::ranges::none_of(standstills, is_alike)) first.push_back(holdup);
+  }
+  return first;
 }
 
 std::string progress_line(const Json& status) {
@@ -127,7 +178,7 @@ void add_time(Json& status, const std::vector<Json>& books) {
                  {"shares", shares_of(recent)},
                  {"groups", groups},
                  {"progress", describe_progress(status, steps)},
-                 {"held_up_by", find_holdups(crews, slow)},
+                 {"held_up_by", all_holdups(find_standstills(status), find_holdups(crews, slow))},
                  {"loss_cost", cost.describe()}});
 }
 

@@ -64,7 +64,7 @@ struct Crew {
   std::uint32_t world = 0;
   std::uint32_t ranks = 0;
   Spent spent;
-  // The one that waited least.
+  // The one that spent least in waits and saves.
   Rank busiest = 0;
   Spent of_busiest;
   // The rank of the job that they waited for most, and for how long.

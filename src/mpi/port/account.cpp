@@ -1,6 +1,7 @@
 #include "mpi/port/account.hpp"
 
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <limits>
@@ -26,6 +27,7 @@ constexpr Time kMostForOthers = 100ms;
 constexpr Time kLongestLead = 1s;
 // Slower polls have the program's own work between them.
 constexpr Time kLongestIdlePoll = 1us;
+constexpr Time kLongestTurn = 100ms;  // of others on its core
 
 wire::TimeAccount* account = nullptr;
 int sample_weight = 1;
@@ -84,6 +86,14 @@ void take_sample(Time length, Time in_vain) {
   sample_weight =
       static_cast<int>(std::clamp<Time::rep>(per_sample / (mean + 1ns), 1, kRarestSample));
   idleness.long_wait = std::clamp(kLongWaitOverMean * mean, Idleness::kLeastLongWait, per_sample);
+}
+
+// Since the last call.
+bool has_lost_core() {
+  static long switches = 0;
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return std::exchange(switches, usage.ru_nivcsw) != usage.ru_nivcsw;
 }
 
 void set(wire::TimeAccount::Mark& mark, std::int64_t step, Time age) {
@@ -171,12 +181,15 @@ void yield_in_vain() {
 void end_run_of_polls() {
   static Time began{};
   static unsigned polls_then = 0;
+  static bool was_idle = false;
   if (!idleness.is_timed) return;
   const Time now = read_clock();
   const Time last = std::exchange(began, now);
   const unsigned polls = idleness.polls - std::exchange(polls_then, idleness.polls);
   const bool is_unbroken = polls <= idleness.polls && account->since.load(kRelaxed) <= last;
-  if (is_unbroken && now - last < polls * kLongestIdlePoll)
+  const bool is_idle = is_unbroken && now - last < polls * kLongestIdlePoll;
+  const bool follows_idle = std::exchange(was_idle, is_idle) && is_unbroken;
+  if (is_idle || (follows_idle && now - last < kLongestTurn && has_lost_core()))
     credit(Use::kOtherWait, kNobody, now - last, now - last);
 }
 
