@@ -29,6 +29,8 @@ The record says "killed" from `MPI_Init` on, until the program says more. Only a
 
 The kernel's word still counts first where there is one, since it names every signal. The record replaced `late_exit`, which corrected a job's status when a slow wrapper passed on an exit code after the engine had guessed at a kill.
 
+**A race that the delays found.** `MPI_Init` waits for nobody, so the script could be reaped before the engine had read that a program had attached. Its 0 then stood in for the program's status, in 14 of about 120 runs. The record is now read in that case too.
+
 **What is left, before Linux 6.15 and under a wrapper.** A program that ends by a bare system call, as Go's runtime does, counts as killed. The status of one that it has become by `exec` is the wrapper's. A fatal signal that the library did not catch is called `SIGKILL`, unless the wrapper passes it on.
 
 ## Steps that are left running

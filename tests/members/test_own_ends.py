@@ -46,7 +46,9 @@ def test_a_ranks_own_failure_is_told_before_its_steps(ensemble: Ensemble) -> Non
 
 @pytest.mark.parametrize("rest", ["| tee log", "; exit $?"], ids=["tee", "exit"])
 @pytest.mark.parametrize("words, status", [("return 2", 2), ("raise 9", 0), ("_exit 0", 0)])
-def test_a_team_starts_again_only_if_its_model_was_killed(mpi, tmp_path, words: str, status: int, rest: str) -> None:
+def test_a_team_starts_again_only_if_its_model_was_killed(
+    mpi, tmp_path, words: str, status: int, rest: str
+) -> None:
     model = f"{mpi.program('launch/ends')} late {words} {rest}"
     script = f"export TIDELOCK_ATTEMPT=$(echo >> starts; wc -l < starts); {model}"
     command = [mpi.mpiexec, "-n", 1, "--team-size", 1, *shell(script)]

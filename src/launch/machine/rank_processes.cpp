@@ -207,7 +207,11 @@ void RankProcesses::conclude(Process& process, int wait_status) {
   // Failure is final, so a rank must not outlive its wrapper.
   if (process.inner_running) kill(process.inner, SIGKILL);
   forget_inner(process);
-  if (process.inner == 0 || process.ended) return set_ended(process, wait_status);
+  if (process.ended) return;
+  // MPI_Init waits for nobody, so a program can end before the engine has heard of it.
+  const bool is_wrapped =
+      process.attached ? process.inner != 0 : engine_->recorded_status(process.rank).has_value();
+  if (!is_wrapped) return set_ended(process, wait_status);
   if (!engine_->rank_has_left(process.rank)) {
     return set_ended(process, was_abandoned ? unwrap_wait_status(wait_status)
                                             : status_of_program(process, wait_status));

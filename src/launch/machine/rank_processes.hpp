@@ -66,7 +66,8 @@ class RankProcesses {
   void note_job_ending() { job_is_ending_ = true; }
   // Whether each rank here has run its course, so that none has taken others along with it.
   bool have_all_ended_well() const { return have_all_ended() && !any_has_failed_; }
-  void note_failure() { any_has_failed_ = true; }  // of a team, whose ranks here may have ended well
+  // Of a team, whose ranks here may have ended well.
+  void note_failure() { any_has_failed_ = true; }
   // Once the engine has returned: dismisses the ranks that are left, and gives them a moment.
   void terminate();
 
