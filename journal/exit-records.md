@@ -53,6 +53,8 @@ Any exit code but 0 now fails the attempt or the job. A code of 128 plus a signa
 - Shares of `--self` reach the limit at different moments. The first passes it on, at doubling distances, or the others would give 143 for its ranks' deaths.
 - A job that is complete, and only stays for a silent machine, still ends at once with its own status.
 
+**What is left.** The signal reaches two machines up to 100 ms apart. A rank without an error handler that is in a call can have a fatal error first, and that abort does not wait for the disk. `SIGTERM` has the same gap. To drop such an abort once the job is ending should close both, and was not built.
+
 ## Python's files
 
 The library keeps the buffers of windows and requests. One of a script's class keeps the script's globals, and Python never clears globals that have outlived their module. [The earlier fix](bugs/python_unclosed_file.md) tried to keep less, and left three forms.
