@@ -76,6 +76,8 @@ wire::Record Outboxes::send_share(Turn& turn, SharedLink& shared, LocalRank& sen
   const Rank destination = record.header.destination;
   turn.start_writing(shared.mutex);
   shared.mark(turn);
+  // An epoch that arrives in pieces needs a release, and keeps its target's gate shut until then.
+  if (shared.link && record.header.kind == Kind::kLock) shared.link->make_room(kShare, turn.now);
   std::size_t sent = 0;
   do {
     record.header.source = sender.rank;

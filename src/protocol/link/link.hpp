@@ -36,8 +36,12 @@ class Link {
 
   // Space for one record, valid until the next call.
   std::byte* append(std::size_t bytes, Now now) {
-    if (!out.fits(bytes)) seal(now);
+    make_room(bytes, now);
     return out.append(bytes);
+  }
+  // Has the next records, up to that many bytes, share a frame.
+  void make_room(std::size_t bytes, Now now) {
+    if (!out.fits(bytes)) seal(now);
   }
   // Turns the records, and any probe or answer that is due, into a frame for `out`.
   void flush(Now now, bool lacks_no_end = false);

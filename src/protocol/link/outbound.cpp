@@ -8,7 +8,9 @@ namespace tidelock::protocol {
 
 std::byte* Outbound::append(std::size_t bytes) {
   if (open_.empty()) {
-    open_.reserve(std::max<std::size_t>(sizeof(FrameHeader) + bytes, 512));
+    // It is likely to be as long as the last, and growing would copy it several times.
+    const std::size_t likely = bytes == 0 || frames_.empty() ? 0 : frames_.back().bytes.size();
+    open_.reserve(std::max({sizeof(FrameHeader) + bytes, likely + likely / 64, std::size_t{512}}));
     open_.extend(sizeof(FrameHeader));
   }
   return open_.extend(bytes);
