@@ -17,6 +17,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [intents](intents.md) | The turns of `MPI_Win_lock_all` and exclusive locks |
 | [round-trips](round-trips.md) | The two assertions that take a step from four round trips to one |
 | [fewer-questions](fewer-questions.md) | Dating locks in gates, and counting the echoes of every link |
+| [rounds](rounds.md) | Waking a rank once in a step, and running a crowded core in rounds |
+| [smaller-epochs](smaller-epochs.md) | When a link compresses the data of epochs |
 | [short-steps](short-steps.md) | When a worker runs on a core that several computing ranks share |
 | [patient-jobs](patient-jobs.md) | Why an unchanged program waits out a silence |
 | [04-ranges](04-ranges.md) | Exact ranges, paid for only at a reclaim |

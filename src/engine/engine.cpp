@@ -404,7 +404,7 @@ std::unique_ptr<protocol::Memory> Loop::open_memory(Rank rank, const wire::Expos
     arena_.check_in_heaps(window.block.offset, window.block.bytes);
     memory->claim = shared_blocks_.join(rank, window.block);
   }
-  memory->on_written = [&port = local(rank), id = window.window] { port.written(id); };
+  memory->on_written = std::bind_front(&RankPort::written, &local(rank), window.window);
   return memory;
 }
 

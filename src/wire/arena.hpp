@@ -18,6 +18,7 @@
 #include "wire/left_room.hpp"
 #include "wire/life_sign.hpp"
 #include "wire/local_ring.hpp"
+#include "wire/origin_watch.hpp"
 #include "wire/teams.hpp"
 #include "wire/time_account.hpp"
 #include "wire/traffic.hpp"
@@ -110,6 +111,7 @@ struct Mailbox {
   // piece, and one that stays open leaves all the same.
   alignas(kCacheLine) std::atomic<std::uint64_t> urgent;
   std::atomic<std::uint32_t> worked_us;  // between waits so far, if Pacing::has_one_core
+  std::atomic<std::uint32_t> waits;      // that have begun, if Pacing::crowded
   std::uint32_t worker;                  // its number in the machine's page
   std::atomic<std::uint32_t> waiters;    // threads of the rank that have no use for their core
   std::atomic<std::uint64_t> own_bytes;  // of the arena, which would be freed if the rank died
@@ -123,6 +125,7 @@ struct Mailbox {
   std::atomic<std::uint32_t> backlog;  // the engine has records that the inbox had no room for
   // A bit for each window whose next write the rank wants to know of. The writer clears it.
   alignas(kCacheLine) std::atomic<std::uint64_t> watched;
+  OriginWatch origins;
   Delegations delegations;
   alignas(kCacheLine) Traffic<Counter> traffic;
   alignas(kCacheLine) LifeSign life_sign;
@@ -144,19 +147,15 @@ struct Mailbox {
   std::atomic<bool> has_forked_with_shared;  // so a child may have its shared windows' memory
 
   static std::uint64_t watch_bit(ContextId window) { return std::uint64_t{1} << window % 64; }
-  // Call after completing writes to the rank's part of the window.
+  // Call after completing writes to the rank's part of the window, and a fence.
   void written(ContextId window) {
-    std::atomic_thread_fence(std::memory_order_seq_cst);
-    written_and_fenced(window);
-  }
-  void written_and_fenced(ContextId window) {
     if ((watched.load() & watch_bit(window)) == 0) return;
     watched.fetch_and(~watch_bit(window));
     wake(kForInput);
   }
-  // Ends MPIX_Win_await on every window, and disturbs no rank that does not use it.
+  // Ends both kinds of MPIX_Win_await on every window, and disturbs no rank that uses neither.
   void end_watches() {
-    if (watched.exchange(0) != 0) wake(kForInput);
+    if ((watched.exchange(0) | origins.silent.exchange(0)) != 0) wake(kForInput);
   }
 
   // Posting it was a fence.

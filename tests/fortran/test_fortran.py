@@ -42,6 +42,10 @@ def test_one_rank_creates_and_frees_a_window(mpi):
     mpi.run("fortran/sections", ranks=1)
 
 
+def test_waiting_for_origins_in_each_binding(mpi):
+    mpi.run("fortran/origins", ranks=3, machines=2)
+
+
 def test_assertions_of_a_window(mpi):
     mpi.run("fortran/assertions", ranks=3, machines=3)
 

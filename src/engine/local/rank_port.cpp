@@ -1,6 +1,7 @@
 #include "engine/local/rank_port.hpp"
 
 #include "engine/local/thread_state.hpp"
+#include "wire/rma.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -153,11 +154,48 @@ void RankPort::publish() {
 }
 
 void RankPort::show_inbox() {
-  if (std::exchange(published_, inbox_.position()) == inbox_.position()) return;
+  const std::uint64_t shown = std::exchange(published_, inbox_.position());
+  if (shown == published_) return;
   inbox_.publish();
   asked_.store(false, std::memory_order_relaxed);
   mailed_.store(true, std::memory_order_relaxed);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (awaits_origins() && mailbox_->waiters.load() <= 1 && has_only_answers(shown)) {
+    mailbox_->origins.inbox_end = published_;
+    return follow_origins();
+  }
+  mailbox_->wake_unfenced(wire::Mailbox::kForInput);
+}
+
+// Of what has been shown, from that position on.
+bool RankPort::has_only_answers(std::uint64_t position) const {
+  for (; position < published_; position += wire::record_bytes(sizeof(wire::Ack))) {
+    if (mailbox_->inbox.record_at(position, published_).header.kind != wire::Kind::kAck)
+      return false;
+  }
+  return !has_backlog();
+}
+
+void RankPort::written(ContextId window, wire::OriginBits origins) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  mailbox_->written(window);
+  if (mailbox_->origins.note_writes(origins)) follow_origins();
+}
+
+bool RankPort::is_in_rounds() const {
+  const wire::WorkerState* worker = worker_.load();
+  return worker != nullptr && worker->runs_rounds.load();
+}
+
+// A worker that runs rounds looks for itself, also after its last one.
+void RankPort::follow_origins() {
+  if (!is_in_rounds()) wake_if_due();
+}
+
+bool RankPort::wake_if_due() {
+  if (closed_ || !mailbox_->origins.is_met() || mailbox_->asleep.load() == 0) return false;
   mailbox_->wake(wire::Mailbox::kForInput);
+  return true;
 }
 
 }  // namespace tidelock::engine

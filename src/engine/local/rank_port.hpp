@@ -22,7 +22,7 @@ class RankPort final : public protocol::Outbox {
   // Any thread may call these.
   Rank rank() const { return rank_; }
   std::uint64_t offset() const { return offset_; }  // of the mailbox, in the arena
-  void written(ContextId window) { mailbox_->written(window); }
+  void written(ContextId window, wire::OriginBits origins);
   void end_watches() { mailbox_->end_watches(); }
   const wire::WaitNotice& wait_notice() const { return mailbox_->wait_notice; }
   const wire::TimeAccount& time_account() const { return mailbox_->account; }
@@ -36,6 +36,7 @@ class RankPort final : public protocol::Outbox {
   bool has_forked_with_shared() const { return mailbox_->has_forked_with_shared; }
   bool may_have_called_exec() const { return mailbox_->life_sign.may_hide_exec_of(pid); }
   bool is_dying() override { return mailbox_->life_sign.has_gone() && confirm_death(); }
+  bool awaits_round() const override { return is_in_rounds() && is_calling(); }
   void stop_watching() { mailbox_->life_sign.withdraw(); }  // once the rank is fenced off
   std::uint64_t own_bytes() const { return mailbox_->own_bytes.load(); }
   bool has_backlog() const { return mailbox_->backlog.load() != 0 || has_unlisted_; }
@@ -51,7 +52,15 @@ class RankPort final : public protocol::Outbox {
   void add_unread_senders(std::set<Rank>& senders) const;
 
   // These are for workers.
-  void assign_worker(std::size_t number) { mailbox_->worker = static_cast<std::uint32_t>(number); }
+  void assign_worker(std::size_t number, const wire::WorkerState& state) {
+    mailbox_->worker = static_cast<std::uint32_t>(number);
+    worker_ = &state;
+  }
+  std::uint32_t waits() const { return mailbox_->waits.load(); }
+  bool awaits_origins() const { return !closed_ && mailbox_->origins.is_awaited(); }
+  bool is_asleep() const { return closed_ || mailbox_->asleep.load() != 0; }
+  // Returns whether the rank slept, though all that it waits for has come.
+  bool wake_if_due();
   std::uint32_t worked_us() const { return mailbox_->worked_us.load(); }
   std::uint32_t calls() const { return static_cast<std::uint32_t>(mailbox_->urgent.load()); }
   bool is_calling() const { return mailbox_->urgent.load() != urgent_seen_; }
@@ -93,11 +102,15 @@ class RankPort final : public protocol::Outbox {
   void list_withdrawals();
   void move_backlog();
   void show_inbox();
+  bool has_only_answers(std::uint64_t position) const;
+  bool is_in_rounds() const;
+  void follow_origins();
 
   Rank rank_;
   std::uint64_t offset_;
   Mapping mapping_;
   wire::Mailbox* mailbox_;
+  std::atomic<const wire::WorkerState*> worker_ = nullptr;
   std::atomic<bool> closed_ = false;
   std::atomic<bool> corrupted_ = false;
   std::atomic<bool> is_exiting_ = false;

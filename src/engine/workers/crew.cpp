@@ -5,6 +5,7 @@
 
 #include "base/affinity.hpp"
 #include "base/clock.hpp"
+#include "base/point.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -16,6 +17,7 @@ using wire::WorkerState;
 constexpr int kTurnsPerYield = 4;
 constexpr std::size_t kLooksPerTurn = 16;  // at other workers
 constexpr unsigned kTurnsPerStandIn = 4;
+constexpr int kPollsPerRound = 8;  // each reads a connection once
 
 }  // namespace
 
@@ -40,7 +42,9 @@ Crew::Crew(const Parts& parts, const std::vector<Placement>& placements)
 }
 
 void Crew::assign(RankPort& port) const {
-  port.assign_worker(worker_of_[number_of(parts_.ports.slot_of(port.rank())) % worker_of_.size()]);
+  const std::size_t slot = number_of(parts_.ports.slot_of(port.rank()));
+  const std::size_t number = worker_of_[slot % worker_of_.size()];
+  port.assign_worker(number, workers_[number].state);
 }
 
 bool Crew::is_round_over() const {
@@ -78,12 +82,8 @@ void Crew::run(Worker& worker) {
   bind_thread(worker.processors);
   CoreLender::own = &worker;
   while (!stopping_.load(std::memory_order_relaxed)) {
-    worker.round.store(round_.load(std::memory_order_acquire), std::memory_order_release);
-    const bool active = take_turn(worker);
-    const protocol::Now now = parts_.clock.now();
-    worker.now = now.real;
-    worker.turn_at.store(now.running, std::memory_order_relaxed);
-    if (active) worker.active_at = worker.now;
+    if (parts_.page.pacing.crowded && worker.should_run_rounds()) run_rounds(worker);
+    const bool active = work(worker);
     if (!worker.merging.waits(worker.now)) parts_.data.flush(worker.turn);
     rest(worker, active, show_mail(worker));
   }
@@ -91,6 +91,49 @@ void Crew::run(Worker& worker) {
 }
 
 // Returns whether there was anything to do.
+bool Crew::work(Worker& worker) {
+  worker.round.store(round_.load(std::memory_order_acquire), std::memory_order_release);
+  const bool active = take_turn(worker);
+  const protocol::Now now = parts_.clock.now();
+  worker.now = now.real;
+  worker.turn_at.store(now.running, std::memory_order_relaxed);
+  if (active) worker.active_at = worker.now;
+  return active;
+}
+
+// The worker counts as asleep meanwhile, since it is slow to stand in for others.
+void Crew::run_rounds(Worker& worker) {
+  point("rounds_begin");
+  worker.state.runs_rounds = true;
+  worker.take(Precedence::kAtOnce);
+  --awake_;
+  for (Worker& other : workers_) other.state.call(parts_.bell);  // so that one of them listens
+  for (Time ends_at{}; !stopping_ && worker.should_run_rounds();) {
+    const Time began = read_clock();
+    work(worker);
+    for (int polls = 0; polls < kPollsPerRound && poll(worker, worker);) ++polls;
+    if (began >= ends_at) {
+      parts_.data.flush(worker.turn);
+      ends_at = began + worker.rounds.length();
+    }
+    parts_.data.publish(worker.turn);
+    worker.wake_ranks(Rounds::batch(worker.slots.size()));
+    sleep_in_round(worker, ends_at);
+  }
+  ++awake_;
+  worker.state.runs_rounds = false;
+  worker.wake_ranks(worker.slots.size());
+}
+
+// A call that comes just before this sleep, and would have ended it, waits for the round's end.
+void Crew::sleep_in_round(Worker& worker, Time until) {
+  const Time left = until - read_clock();
+  if (left <= 0s || parts_.data.chores().any()) return;
+  worker.state.sleep = WorkerState::kInRound;
+  futex_wait(worker.state.sleep, WorkerState::kInRound, left);
+  worker.state.sleep = WorkerState::kAwake;
+}
+
 bool Crew::take_turn(Worker& worker) {
   bool active = serve_ranks(worker, worker);
   // With nothing to merge it with, a request should not wait behind what the network brings.
@@ -193,7 +236,8 @@ void Crew::yield(Worker& worker) {
 
 // It is in the middle of a turn, so nobody is to stand in for it.
 void Crew::Worker::lend() {
-  if (all_ports(std::not_fn(&RankPort::is_awaited)) || (displaced && !has_free_core(*this))) {
+  if (state.runs_rounds || all_ports(std::not_fn(&RankPort::is_awaited)) ||
+      (displaced && !has_free_core(*this))) {
     return;
   }
   const Time before = read_clock();
@@ -212,6 +256,25 @@ bool Crew::Worker::serves_short_steps() {
     return {port->worked_us(), port->calls(), port->is_waiting()};
   });
   return short_steps.are_taken();
+}
+
+bool Crew::Worker::should_run_rounds() {
+  if (slots.size() < Rounds::kLeastRanks) return false;
+  rounds.update(now, slots.size(), [&](std::size_t i) {
+    const RankPort* port = slots[i]->port.load(std::memory_order_acquire);
+    return port != nullptr ? port->waits() : 0;
+  });
+  return rounds.length() != 0s && 2 * count_ports(&RankPort::awaits_origins) >= slots.size();
+}
+
+// Each has its turn. Those that were woken before count until they have had the core.
+void Crew::Worker::wake_ranks(std::size_t most_awake) {
+  std::size_t awake = count_ports(
+      [](const RankPort* port) { return port->awaits_origins() && !port->is_asleep(); });
+  for (std::size_t looks = 0; looks < slots.size() && awake < most_awake; ++looks) {
+    RankPort* port = slots[next_to_wake++ % slots.size()]->port.load(std::memory_order_acquire);
+    if (port != nullptr && port->wake_if_due()) ++awake;
+  }
 }
 
 bool Crew::is_needed(const Worker& worker) const {

@@ -4,6 +4,7 @@
 // cores.
 //
 // Workers that find nothing sleep. The last to do so listens to the network for all of them.
+// One whose core is crowded may instead run it in rounds: see rounds.hpp.
 #pragma once
 
 #include <deque>
@@ -14,6 +15,7 @@
 #include "engine/net/tcp_transport.hpp"
 #include "engine/workers/merging.hpp"
 #include "engine/workers/placement.hpp"
+#include "engine/workers/rounds.hpp"
 #include "engine/workers/scheduling.hpp"
 #include "engine/workers/short_steps.hpp"
 
@@ -52,6 +54,8 @@ class Crew {
     void lend() override;
     void take(Precedence wanted);
     bool serves_short_steps();
+    bool should_run_rounds();
+    void wake_ranks(std::size_t most_awake);
 
     // Whether `test` holds for the port of each slot that has one.
     template <class Test>
@@ -59,6 +63,13 @@ class Crew {
       return std::ranges::all_of(slots, [&](const Ports::Slot* slot) {
         const RankPort* port = slot->port.load(std::memory_order_acquire);
         return port == nullptr || std::invoke(test, port);
+      });
+    }
+    template <class Test>
+    std::size_t count_ports(Test test) const {
+      return std::ranges::count_if(slots, [&](const Ports::Slot* slot) {
+        const RankPort* port = slot->port.load(std::memory_order_acquire);
+        return port != nullptr && std::invoke(test, port);
       });
     }
 
@@ -77,6 +88,8 @@ class Crew {
     protocol::Turn turn;
     Merging merging;
     ShortSteps short_steps;
+    Rounds rounds;
+    std::size_t next_to_wake = 0;  // of the slots
     Time now{};
     Time active_at{};
     Time yielded_at{};
@@ -88,6 +101,9 @@ class Crew {
   };
 
   void run(Worker& worker);
+  bool work(Worker& worker);
+  void run_rounds(Worker& worker);
+  void sleep_in_round(Worker& worker, Time until);
   bool take_turn(Worker& worker);
   bool serve_ranks(Worker& worker, const Worker& owner);
   bool poll(Worker& worker, const Worker& owner);

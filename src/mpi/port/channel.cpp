@@ -147,7 +147,7 @@ void call_engine() {
   channel.mailbox->life_sign.renew();
   channel.hurried = channel.outbox.position();
   channel.mailbox->urgent.store(++channel.calls, std::memory_order_release);
-  channel.worker->wake(channel.bell);
+  channel.worker->call(channel.bell);
 }
 
 void hurry() {

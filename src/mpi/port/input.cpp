@@ -21,12 +21,14 @@ using wire::Mailbox;
 constexpr Time kLongestSleep = 500ms;
 // A neighbour that did not see this rank announce its sleep has a store on its way, which takes a
 // few hundred nanoseconds. One that took longer than this would be noticed only after the sleep.
+// Crowded neighbours wait for their stores.
 constexpr Time kLongestStore = 10us;
 // A neighbour often answers within these, and reading the clock meanwhile would delay the rank.
 constexpr int kQuickLooks = 1000;
 
 // Counts batches of input and other completions, so that no thread waits for what another has done.
 std::atomic<std::uint64_t> events = 0;
+std::atomic<std::uint64_t> woke_worker_at = 0;  // a count of calls
 bool handling = false;
 bool starved = false;  // the last batch ended at a message for which there was no memory
 bool all_finalized = false;
@@ -92,12 +94,28 @@ struct Waiting {
   }
 };
 
+std::uint64_t calls_made() { return channel.mailbox->urgent.load(std::memory_order_relaxed); }
+
 // Whether no other thread has ever waited. One that has may need the core to end this one's wait.
 bool waits_alone() {
   static std::atomic<int> threads = 0;
   [[gnu::tls_model("initial-exec")]] static thread_local bool is_counted = false;
   if (!std::exchange(is_counted, true)) ++threads;
   return threads.load(std::memory_order_relaxed) == 1;
+}
+
+// A worker that runs rounds takes the rank's calls only at their ends, unless it is woken.
+void interrupt_round() {
+  if (channel.worker->runs_rounds.load() && woke_worker_at.exchange(calls_made()) != calls_made())
+    channel.worker->wake(channel.bell);
+}
+
+// Returns whether the core runs in rounds. Polling would then only take it from ranks with work.
+bool begin_wait(bool can_wait_for_round) {
+  if (!channel.page->pacing.crowded) return false;
+  channel.mailbox->waits.fetch_add(1, std::memory_order_relaxed);
+  if (!can_wait_for_round) interrupt_round();
+  return channel.worker->runs_rounds.load();
 }
 
 // Polls, and then sleeps, until `ready` or for kLongestSleep. A rank that expects early copies
@@ -108,18 +126,19 @@ void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullpt
   const Polling polling;
   const Waiting waiting(!channel.page->pacing.crowded && waits_alone() &&
                         reason == Mailbox::kForInput && condition == nullptr && least == 0s);
+  const bool in_rounds = begin_wait(condition != nullptr && condition->can_wait_for_round());
   const auto comes_within = [&](Time limit) {
     for (Patience patience(limit); !ready();) {
       if (!patience.linger()) return false;
     }
     return true;
   };
-  if (comes_within(std::max(channel.page->pacing.poll_for, least))) return;
+  if (!in_rounds && comes_within(std::max(channel.page->pacing.poll_for, least))) return;
   std::atomic<std::uint32_t>& asleep = channel.mailbox->asleep;
   const std::uint32_t expected = asleep.fetch_or(reason) | reason;
   if (condition != nullptr) condition->before_sleep();
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (comes_within(kLongestStore)) return;
+  if (in_rounds ? ready() : comes_within(kLongestStore)) return;
   const Resting resting;
   futex_wait(asleep, expected, kLongestSleep);
 }
@@ -215,6 +234,7 @@ void poll_politely() {
   note_poll(found_input);
   if (found_input || (!shares_core() && !Entry::threaded)) return;
   const Absence absence;
+  interrupt_round();
   channel.page->pacing.crowded ? yield_in_vain() : void(sched_yield());
 }
 

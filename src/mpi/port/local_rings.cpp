@@ -208,6 +208,7 @@ bool end() {
   cell.bytes = writing_bytes;
   if (to->places[index] != kInCell) cell.place = to->places[index];
   cell.number.store(++to->sent, std::memory_order_release);
+  if (channel.page->pacing.crowded) std::atomic_thread_fence(std::memory_order_seq_cst);
   to->mailbox()->wake_unfenced(Mailbox::kForInput);
   if (to->places[index] != kInCell) {
     // The last readers of that space still hold it, and the next send would wait for them.

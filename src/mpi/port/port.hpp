@@ -90,6 +90,8 @@ class Condition {
   virtual bool holds() const = 0;
   // Asks for a message from whoever makes it hold.
   virtual void before_sleep() = 0;
+  // Whether a worker that runs its core in rounds need not be woken for it.
+  virtual bool can_wait_for_round() const { return false; }
 
  protected:
   ~Condition() = default;

@@ -37,6 +37,9 @@ struct Destination {
 
 class Access {
  public:
+  // Other input often ends a short wait, and each nudge would wake the worker once more.
+  static constexpr Time kFirstNudge = 50ms;
+
   // One call's wait for a sync. It gets its result even if another thread ends the epoch.
   class Completion : public boost::intrusive::list_base_hook<
                          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -105,6 +108,7 @@ class Access {
   void leave_without_unlock();
   // The program has begun the unlock. Once that is over, the epoch needs no intent.
   void note_begun_unlock();
+  bool has_begun_unlock() const { return has_begun_unlock_; }
   void leave_intent();
   // Returns once nothing that the epoch has issued can still land. It gives up a place in a queue.
   void let_records_arrive();
@@ -185,7 +189,9 @@ class Access {
     }
     owner_untold_ = false;
     if (owner_ == nullptr) owner_ = &port::mailbox_of(peer);
-    owner_->written_and_fenced(window);
+    owner_->written(window);
+    if (owner_->origins.note_writes(as_origin_) && owner_->origins.is_met())
+      owner_->wake(wire::Mailbox::kForInput);
   }
 
   // Sends a sync, without hurry, unless the epoch is over. It may wait: see UnderWay.
@@ -204,6 +210,8 @@ class Access {
       waiting.note(port::undescribed);
     }
   }
+  // For a wait for the target's answer. Does nothing before `due`, which it moves on.
+  void nudge(Time& due) const;
   bool is_due(wire::Purpose purpose);
 
   // Whether its machine may have slept through an expulsion since the epoch began. The unlock of
@@ -231,9 +239,6 @@ class Access {
   std::optional<wire::Geometry> geometry;
 
  private:
-  // Other input often ends a short wait, and each nudge would wake the worker once more.
-  static constexpr Time kFirstNudge = 50ms;
-
   struct Watcher {
     wire::Ticket ticket;
     std::uint64_t rejected;
@@ -245,12 +250,12 @@ class Access {
   }
   protocol::Outlook outlook() const;
   void earn(std::size_t bytes, std::size_t planned);
-  void nudge(Time& due) const;
   void on_reply(const wire::Record& record);
   void settle_requests();
   Error rejection() const;
 
   const std::uint64_t slot_;
+  const wire::OriginBits as_origin_ = wire::bit_of_origin(window, port::my_rank());
   Time opened_at_{};
   std::uint64_t opened_by_ = 0;
   wire::Mailbox* owner_ = nullptr;  // the target's

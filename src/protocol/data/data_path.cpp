@@ -58,7 +58,10 @@ void DataPath::flush(Turn& turn) {
 
 void DataPath::tick(Turn& turn) {
   // What a rank has not hurried leaves all the same.
-  ranks_.each([&](const auto& each) { outboxes_.drain(turn, each.rank, Reach::kUntilCongested); });
+  ranks_.each([&](const auto& each) {
+    if (!context_.host.outbox(each.rank).awaits_round())
+      outboxes_.drain(turn, each.rank, Reach::kUntilCongested);
+  });
   turn.now = context_.clock.now();
   relays_.tick(turn.now.running);
   for (SharedLink* shared : links_.begin_tick()) tick_link(turn, *shared);

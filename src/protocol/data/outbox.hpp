@@ -18,6 +18,8 @@ class Outbox {
   // Its process is ending, so a program may know of its death before this machine is told.
   // Any thread may ask.
   virtual bool is_dying() { return false; }
+  // A worker will read it at the end of its round. Any thread may ask.
+  virtual bool awaits_round() const { return false; }
 
   // Warns the rank that a Revoked is coming. What it published before is found by refresh().
   virtual void warn_of_revocation() = 0;

@@ -7,6 +7,7 @@
 #include "data/wide_copy.hpp"
 #include "protocol/gate/gatekeeper.hpp"
 #include "protocol/now.hpp"
+#include "wire/origin_watch.hpp"
 
 namespace tidelock::protocol {
 
@@ -106,7 +107,7 @@ class Memory {
   virtual std::unique_ptr<GateSite> make_gate() { return nullptr; }
 
   // Called once writes are complete, so that the owner need not wake for each.
-  std::function<void()> on_written;
+  std::function<void(wire::OriginBits)> on_written;
   std::shared_ptr<void> claim;  // of the host's, which ends with the window
 
  protected:

@@ -325,7 +325,7 @@ bool Server::operate(Epoch& epoch, Bytes body) {
   }
   const auto outcome = epoch.rejecting ? Operation::Outcome{Memory::Result::kFault}
                                        : operation.apply(*target.memory, fetched);
-  target.written |= outcome.wrote;
+  if (outcome.wrote) target.written_by |= wire::bit_of_origin(target.window, epoch.origin);
   target.may_have_written |= outcome.wrote;
   if (outcome.wrote) tell_aliases(epoch, epoch.acted_by);
   if (outcome.wrote && !epoch.exclusive()) {

@@ -66,9 +66,10 @@ struct Target {
   bool is_simple() const { return !may_overlap() && digests.empty(); }
 
   void tell_owner() {
-    if (std::exchange(written, false) && memory && memory->on_written) memory->on_written();
+    const wire::OriginBits origins = std::exchange(written_by, 0);
+    if (origins != 0 && memory && memory->on_written) memory->on_written(origins);
   }
-  bool written = false;  // since its owner was last told
+  wire::OriginBits written_by = 0;  // since its owner was last told
 
   std::optional<Gatekeeper> gate;                          // once a local rank has asked for it
   boost::container::flat_map<std::size_t, Epoch*> seated;  // the holders that it is known to have
