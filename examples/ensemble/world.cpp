@@ -87,6 +87,7 @@ int index_in(const std::vector<int>& ranks, int rank) {
 }
 
 int index_in_sorted(const std::vector<int>& ranks, int rank) {
+  if (rank >= 0 && rank < std::ssize(ranks) && ranks[rank] == rank) return rank;  // until a loss
   const auto found = std::ranges::lower_bound(ranks, rank);
   return found == ranks.end() || *found != rank ? -1 : static_cast<int>(found - ranks.begin());
 }

@@ -71,9 +71,30 @@ class Crew {
   // For the others.
   [[noreturn]] void await_order();
 
-  // Puts each seat's letters, from number `first` up to `end`, into its window in one epoch.
-  void send(std::span<const int> seats, int step, std::span<std::vector<Letter>> letters, int first,
-            int end);
+  // Letters on their way: each seat's, from number `first` up to `end`, in one epoch on its window.
+  // A crew has one such object at a time, and the seats and letters must outlast it.
+  class Mail {
+   public:
+    Mail(Crew& crew, std::span<const int> seats, int step, std::span<std::vector<Letter>> letters,
+         int first, int end);
+    ~Mail();
+    Mail(const Mail&) = delete;
+    Mail& operator=(const Mail&) = delete;
+
+    // Waits until all have been saved, and sends again those that were not.
+    void confirm();
+
+   private:
+    void put(int n);
+
+    Crew& crew_;
+    std::span<const int> seats_;
+    int step_;
+    std::span<std::vector<Letter>> letters_;
+    int first_;
+    int end_;
+  };
+
   // Waits for `count` letters from each of `senders`. `read` gets (sender's index, letter,
   // payload).
   template <class Read>
@@ -100,6 +121,7 @@ class Crew {
   [[noreturn]] void issue(Order order);
   std::size_t slot(int seat, int step, int letter) const;
   bool arrived(int seat, int step, int count) const;
+  void await_letters(std::span<const int> senders, int step, int count);
 
   const Options& options_;
   const Placement& placement_;
@@ -112,6 +134,7 @@ class Crew {
   std::vector<std::int64_t> told_;  // by seat, the largest order that it is known to have
   std::optional<int> lasting_captain_;
   std::function<void()> look_;
+  Mail* mail_ = nullptr;
   int meeting_ = kNoMeeting;
 };
 
@@ -119,7 +142,7 @@ template <class Read>
 void Crew::receive(std::span<const int> senders, int step, int count, Read read) {
   const auto has_arrived = [&](int seat) { return arrived(seat, step, count); };
   for (bool complete = false; !complete;) {
-    await([&] { return std::ranges::all_of(senders, has_arrived); });
+    await_letters(senders, step, count);
     // Taking the lock waits for a sender in mid-epoch, and erases what a dead one left.
     window_.epoch(world_rank(), [&] {
       complete = std::ranges::all_of(senders, has_arrived);
