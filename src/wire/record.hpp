@@ -41,6 +41,7 @@ enum class Kind : std::uint32_t {
   kOriginState,
   kEnd,
   kRelayed,
+  kSqueezedOperation,  // stands for a kOperation, on a link
   kCheckpointStore,
   kMirrorNote,
   kVouch,

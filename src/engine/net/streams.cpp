@@ -157,6 +157,8 @@ void Streams::dial_if_due(LinkId id, Dialer& dialer) {
     const protocol::Now now = machine_.clock().now();
     if (connected) {
       if (!link.stuck_since()) connector_.take_dials(id);
+      if (link.squeezer.wants_rate())
+        link.squeezer.note_rate(transport_.health(id).rate, now.running);
       dialer.watch_traffic(link, machine_.path_load(), transport_.is_within_frame(id), now,
                            std::ref(traffic));
     }

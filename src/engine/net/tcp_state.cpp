@@ -14,7 +14,7 @@ TcpState tcp_state(const Fd& socket) {
   int unacknowledged = 0;
   ioctl(socket.get(), SIOCOUTQ, &unacknowledged);
   return {info.tcpi_retransmits, info.tcpi_bytes_acked + info.tcpi_bytes_received, unacknowledged,
-          info.tcpi_notsent_bytes};
+          info.tcpi_notsent_bytes, info.tcpi_delivery_rate};
 }
 
 }  // namespace tidelock::engine

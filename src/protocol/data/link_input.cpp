@@ -2,10 +2,22 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "base/point.hpp"
+#include "data/squeeze.hpp"
+
 namespace tidelock::protocol::data {
 namespace {
 
 constexpr unsigned kRecordsPerLook = 64;  // at the clock
+
+// Nonsense becomes an empty record, which a target drops like any that it cannot read.
+void restore(wire::Record& record, Buffer& plain) {
+  point("operation_restored");
+  if (!unsqueeze(record.body, wire::kMaxBodyBytes, plain)) plain.clear();
+  record.header.kind = wire::Kind::kOperation;
+  record.header.body_bytes = static_cast<std::uint32_t>(plain.size());
+  record.body = plain.view();
+}
 
 }  // namespace
 
@@ -102,10 +114,11 @@ Bytes LinkInput::apply(Turn& turn, SharedLink& shared, Bytes records, Server::Ar
   const Directory& directory = context_.directory;
   const Time until = turn.now.real + timing::kTick;
   unsigned taken = 0;
-  for (Bytes rest = records; const auto record = wire::take_record(rest); records = rest) {
+  for (Bytes rest = records; auto record = wire::take_record(rest); records = rest) {
     if (++taken % kRecordsPerLook == 0 && context_.clock.now().real >= until) return records;
     const wire::Header& header = record.header;
     if (shared.is_ignored) break;
+    if (header.kind == wire::Kind::kSqueezedOperation) restore(record, turn.recoded);
     if (const auto* handle = handlers_.for_engine.find(header.kind)) {
       (*handle)(turn, shared, record);
       continue;

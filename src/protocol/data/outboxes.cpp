@@ -1,5 +1,8 @@
 #include "protocol/data/outboxes.hpp"
 
+#include "base/point.hpp"
+#include "data/squeeze.hpp"
+
 namespace tidelock::protocol::data {
 namespace {
 
@@ -13,6 +16,20 @@ bool is_question(Kind kind) { return kind == Kind::kWithdrawOffer || kind == Kin
 
 bool is_for_rank(Kind kind) {
   return wire::is_message(kind) || wire::is_request(kind) || is_question(kind);
+}
+
+wire::Record squeezed(wire::Record record, Squeezer& squeezer, Buffer& code) {
+  const std::size_t bytes = record.body.size();
+  if (record.header.kind != Kind::kOperation || !squeezer.should_try(bytes)) return record;
+  if (squeeze(record.body, code)) {
+    record.header.kind = Kind::kSqueezedOperation;
+    record.header.body_bytes = static_cast<std::uint32_t>(code.size());
+    record.body = code.view();
+  } else {
+    point("operation_left_plain");
+  }
+  squeezer.note_try(bytes, record.body.size());
+  return record;
 }
 
 }  // namespace
@@ -81,8 +98,10 @@ wire::Record Outboxes::send_share(Turn& turn, SharedLink& shared, LocalRank& sen
   std::size_t sent = 0;
   do {
     record.header.source = sender.rank;
-    if (shared.link)
-      std::ranges::copy(record.body, links_.append_to(shared, record.header, turn.now));
+    if (shared.link) {
+      const wire::Record coded = squeezed(record, shared.link->squeezer, turn.recoded);
+      std::ranges::copy(coded.body, links_.append_to(shared, coded.header, turn.now));
+    }
     sent += wire::record_bytes(record.header.body_bytes);
     turn.follows_copies = wire::is_about_early_copies(record.header.kind);
     record = outbox.pop(record);

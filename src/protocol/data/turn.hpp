@@ -34,6 +34,7 @@ struct Turn {
   std::vector<SharedLink*> links;
   std::vector<LocalRank*> inboxes;
   Buffer loopback;  // engine-to-engine records for this machine itself
+  Buffer recoded;   // the body of one operation, compressed or restored
   Buffer nowhere;   // takes records for links that are closed
 };
 

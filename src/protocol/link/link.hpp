@@ -12,6 +12,7 @@
 #include "protocol/link/lease_clock.hpp"
 #include "protocol/link/outbound.hpp"
 #include "protocol/link/repeater.hpp"
+#include "protocol/link/squeezer.hpp"
 #include "protocol/link/stuck_clock.hpp"
 #include "protocol/timing.hpp"
 
@@ -135,6 +136,7 @@ class Link {
   Outbound out;
   Bypass bypass;
   Repeater repeater;
+  Squeezer squeezer;
 
  private:
   bool must_ask() const { return echo_wanted_ > std::max(asked_at_, echo_); }
