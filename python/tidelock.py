@@ -13,7 +13,7 @@ import contextlib
 import ctypes
 import enum
 import operator
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 from mpi4py import MPI  # type: ignore[import]
@@ -171,6 +171,14 @@ def await_event(win: MPI.Win, events: int) -> int:
     """Sleeps until a write or news. Pass 0 at first, and then what the last call returned."""
     count = ctypes.c_int64(events)
     _call("await", win, ctypes.byref(count))
+    return count.value
+
+
+def await_origins(win: MPI.Win, origins: Sequence[int], events: int) -> int:
+    """Sleeps until all origins have written, and raises if one has failed. `events` is as above."""
+    count = ctypes.c_int64(events)
+    ranks = (ctypes.c_int * len(origins))(*origins)
+    _call("await_origins", win, len(origins), ranks, ctypes.byref(count))
     return count.value
 
 

@@ -165,6 +165,11 @@ def test_a_spare_stands_in(mpi, start, tmp_path, monkeypatch):
 
 
 @pytest.mark.unsanitized
+def test_a_wait_for_origins_ends_at_their_writes_or_a_death(start):
+    assert start("origins.py", ranks=3, machines=2).wait().stdout == "[0, 7, 7] True\n"
+
+
+@pytest.mark.unsanitized
 def test_independent_epochs_overlap(start):
     assert start("independent.py", ranks=3, machines=3).wait().stdout == "[7, 0, 7]\n"
 
