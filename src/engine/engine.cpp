@@ -123,6 +123,8 @@ class Loop final : public Engine, Machine::Host {
   void disown(MachineId machine) override { machine_.crash_confirmed(machine); }
   void note_replaced(MachineId machine) override { machine_.note_replaced(machine); }
   const Key& run_name() const override { return run_name_; }
+  protocol::checkpoint::Pacer& pacer() override { return machine_.pacer(); }
+  void note_saving_to_stop() override { arena_.page().is_saving_to_stop = true; }
   protocol::Snapshot snapshot() override { return machine_.snapshot(); }
   protocol::MachineHealth health(MachineId id) const override { return machine_.health(id); }
   protocol::LinkLoad link_load() override { return machine_.link_load(); }

@@ -82,6 +82,9 @@ class Engine {
   virtual void note_replaced(MachineId machine) = 0;  // see Membership::announce_replaced()
   virtual const Key& run_name() const = 0;            // see Session
 
+  virtual protocol::checkpoint::Pacer& pacer() = 0;
+  // Ranks that make State or Queue calls then ignore SIGTERM, and take no more tasks.
+  virtual void note_saving_to_stop() = 0;
   virtual protocol::Snapshot snapshot() = 0;
   virtual protocol::MachineHealth health(MachineId machine) const = 0;
   virtual protocol::LinkLoad link_load() = 0;

@@ -9,6 +9,7 @@
 #include "launch/tool/actions.hpp"
 #include "launch/tool/add.hpp"
 #include "launch/tool/checkpoints.hpp"
+#include "launch/tool/save.hpp"
 #include "launch/tool/status.hpp"
 #include "launch/watch/printable.hpp"
 #include "launch/watch/words.hpp"
@@ -110,6 +111,14 @@ int run(int argc, char** argv) {
       add_job_command(app, choice, "resume", "Let a member that was stopped run again");
   resume->add_option("--member", member, "Its name")->required();
   resume->callback([&] { fmt::print("{}\n", resume_member(contact_job(choice), member.value())); });
+
+  double patience_s = 60;
+  CLI::App* save =
+      add_job_command(app, choice, "save", "Have every program that offers its state save it now");
+  save->add_option("--wait", patience_s, "Seconds to wait for offers (default: 60)")
+      ->check(CLI::Range(0.0, 1e6));
+  save->callback(
+      [&] { fmt::print("{}\n", save_now(contact_job(choice), from_seconds(patience_s))); });
 
   std::string drained;
   bool undo = false;

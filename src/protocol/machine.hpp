@@ -167,6 +167,7 @@ class Machine : Membership::Host,
   void settle();
 
   Snapshot snapshot();
+  checkpoint::Pacer& pacer() { return stores_.pacer(); }
 
  private:
   struct Peer {

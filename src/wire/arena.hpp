@@ -34,7 +34,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 26;
+inline constexpr std::uint32_t kArenaVersion = 27;
 
 // Offsets in the arena.
 struct Heaps {
@@ -68,6 +68,7 @@ struct MachinePage {
   std::atomic<std::uint32_t> slots;       // of all the machines that have not been lost
   std::uint32_t teams;
   std::uint32_t folder_job;  // the job's number in its checkpoint folder, or 0 without one
+  std::atomic<bool> is_saving_to_stop;      // see launch::LastSaves
   std::atomic<std::uint64_t> team_changes;  // counts the writes to the next
   std::uint64_t team_table;                 // the offset of an atomic TeamState for each
   std::int32_t engine_pid;

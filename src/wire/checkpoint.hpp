@@ -31,7 +31,8 @@ enum class CheckpointTask : std::uint64_t {
   kDrop,
   kSync,
   kForget,  // a drop that leaves the folder alone
-  // These two are for the machine's Pacer, and no store hears of them.
+  // The rest are for the machine's Pacer, and no store hears of them.
+  kEnlist,  // the rank makes State or Queue calls, and has nothing to save now. It gets no result
   kAdvise,
   kReserve,
 };

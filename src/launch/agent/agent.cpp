@@ -322,7 +322,8 @@ class Agent {
     // The job may be complete, with its end held until the hosts have given up on the launcher.
     const bool stands_in = !uplink_.attended() &&
                            (engine_->has_ranks() || clock_.running() - attended_at_ > kSilentAfter);
-    if (stands_in && limit > 0 && job_time_ > from_seconds(limit)) {
+    if (stands_in && limit > 0 &&
+        job_time_ > from_seconds(limit - seconds_ahead(plan_.limits, has_savers_))) {
       warn({{"status", kTimeLimitStatus}, {"reason", time_limit_reason(limit)}}, false, true);
     }
     // A pipe cannot give an error, and an end of file would pass for the input's own.
@@ -457,6 +458,10 @@ class Agent {
       on_leftover({message.at("pid"), message.at("status"), message.at("name")});
     if (type == "no_ranks") judge_.note_end_of_ranks(clock_.running());
     if (type == "ranks_ended") judge_.take_account(message.at("well"), message.at("had_sigterm"));
+    if (type == "saving") {
+      has_savers_ = message.at("has_savers");
+      uplink_.send(type, message);
+    }
     if (type == "flaw") uplink_.send(type, flaw_ = message);
     if (type == "machine_added") {
       plan_.hosts.push_back(message.at("host"));
@@ -570,6 +575,7 @@ class Agent {
   bool child_changed_ = false;
   bool printed_ = false;
   bool hurried_ = false;
+  bool has_savers_ = false;  // see LastSaves
   bool heard_launcher_ = false;
   bool told_to_start_ = false;
   bool called_off_ = false;

@@ -30,6 +30,7 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
                              std::function<void(const std::string&, const Json&)> on_message)
     : clock_(clock),
       on_message_(std::move(on_message)),
+      time_to_save_(from_seconds(plan.limits.grace_s)),
       is_share_(plan.self.has_value()),
       has_folder_(!plan.checkpoint_dir.empty()),
       is_ensemble_(plan.is_ensemble()),
@@ -162,10 +163,10 @@ void EngineProcess::keep_deadlines() {
   // It may be waiting for another job's folder, and has no rank that could save.
   if (warned_at_ && (has_folder_ || is_ensemble_) && !running_) abort_job(warning_);
   if (warned_at_ && warning_ends_job_) {
-    if (now - *warned_at_ >= kTimeToSave) abort_job(warning_);
+    if (now - *warned_at_ >= time_to_save_) abort_job(warning_);
   } else if (const auto since = warned_at_ ? warned_at_ : evicted_at_) {
     // With a checkpoint folder, the engine may have saves to write for ranks that have ended.
-    if ((ranks_left_ == 0 && !has_folder_) || now - *since >= kTimeToSave) finish();
+    if ((ranks_left_ == 0 && !has_folder_) || now - *since >= time_to_save_) finish();
   }
 }
 

@@ -70,6 +70,7 @@ class EngineProcess {
 
   const RunningClock& clock_;
   std::function<void(const std::string&, const Json&)> on_message_;
+  Time time_to_save_;
   bool is_share_;    // no launcher hears the whole job
   bool has_folder_;  // for checkpoints
   bool is_ensemble_;

@@ -101,17 +101,20 @@ class Launcher {
     if (!started_ && clock_.running() > from_seconds(plan_.limits.start_timeout_s))
       give_up_starting();
     if (const double limit = plan_.limits.run_timeout_s;
-        limit > 0 && clock_.running() - followed_for_ > from_seconds(limit - plan_.age_s)) {
+        limit > 0 &&
+        clock_.running() - followed_for_ >
+            from_seconds(limit - plan_.age_s - seconds_ahead(plan_.limits, has_savers_))) {
       reach_time_limit(limit);
     }
     if (started_ && !result_.settled()) slurm_drains_.tick(clock_.running());
-    if (warned_at_ && clock_.running() - *warned_at_ > kTimeToSave) end_warning();
+    if (warned_at_) follow_warning();
     if (transcript_.console().error() == EPIPE) on_reader_gone();
     if (stop_by_) stop_when_confirmed();
   }
 
   bool is_over() {
-    if (count(unended) == 0 && rejoins_.any_under_way()) return job_end_.job_has_ended(clock_.running());
+    if (count(unended) == 0 && rejoins_.any_under_way())
+      return job_end_.job_has_ended(clock_.running());
     if (count(unended) == 0) return !goes_on_elsewhere();
     const std::size_t silent = count([&](auto& one) { return !one.ended && agents_.silent(one); });
     if (result_.settled()) {
@@ -260,6 +263,9 @@ class Launcher {
     } else if (type == "done") {
       on_ended(agent, message.at("outcome"));
       agent.awaits_release = true;
+    } else if (type == "saving") {
+      has_savers_ |= message.at("has_savers").get<bool>();
+      agent.is_saved = message.at("is_saved");
     } else if (type == "stopped") {
       agent.stopped = message.at("stopped");
     } else if (type == "suspended") {
@@ -353,7 +359,8 @@ class Launcher {
     if (std::exchange(agent.ended, true)) return;
     note_outcome(id_of(agent), outcome);
     job_end_.machine_gone(id_of(agent));
-    if (plan_.has_teams() && has_been_expelled(agent, outcome)) rejoins_.expelled(plan_.hosts[agent.machine]);
+    if (plan_.has_teams() && has_been_expelled(agent, outcome))
+      rejoins_.expelled(plan_.hosts[agent.machine]);
     if (outcome.contains("ordered")) end_job(outcome.at("ordered"));
     const std::string why = outcome.value("lost", "");
     if (why.empty() || result_.settled()) return;
@@ -402,6 +409,22 @@ class Launcher {
     if (result_.settled()) return;
     const Json verdict{{"status", kTimeLimitStatus}, {"reason", time_limit_reason(limit)}};
     started_ ? begin_warning(verdict) : end_job(verdict);
+  }
+
+  // A job whose ranks save their state is left for a later job, as soon as that is on disk.
+  void follow_warning() {
+    Json verdict = *result_.foretold();
+    const bool is_time_limit = verdict.at("status") == kTimeLimitStatus;
+    const bool saves = has_savers_ && (is_time_limit || !plan_.self);
+    if (saves && !is_time_limit) {
+      verdict["status"] = protocol::kUnfinishedStatus;
+      result_.foretell(verdict);
+    }
+    const double grace_s =
+        saves && is_time_limit ? seconds_ahead(plan_.limits, true) : plan_.limits.grace_s;
+    const bool is_saved = saves && !plan_.self &&
+                          count([](const Entry& one) { return !one.ended && !one.is_saved; }) == 0;
+    if (is_saved || clock_.running() - *warned_at_ > from_seconds(grace_s)) end_warning();
   }
 
   // The shutdown of a host sends SIGTERM too, so with --self it ends only that host's share.
@@ -563,6 +586,7 @@ class Launcher {
   bool told_remark_ = false;  // most hosts would make the same
   bool told_no_contact_ = false;
   int interrupted_by_ = 0;
+  bool has_savers_ = false;        // see LastSaves
   std::optional<Time> warned_at_;  // for SIGTERM or the time limit
   std::optional<Time> terminated_at_;
   std::optional<Time> stop_by_;  // after Ctrl-Z

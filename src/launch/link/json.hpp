@@ -23,7 +23,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, command, ranks, environment, directo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputOptions, label, shows_prompts, stdout_pattern,
                                    stderr_pattern, events_file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Limits, expel_after_s, hold_limit_s, start_timeout_s,
-                                   run_timeout_s, linger_s, checkpoint_every_s)
+                                   run_timeout_s, linger_s, checkpoint_every_s, grace_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inheritance, umask, stack_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteStart, by_srun, signals_only_agents, shell, fanout,
                                    mpiexec, launcher, key)

@@ -11,9 +11,8 @@ inline constexpr Time kSilentAfter = 10s;
 // How long Ctrl-Z waits for a host whose connection was reset to call again.
 inline constexpr Time kTimeToSuspend = 3 * kBeatInterval;
 
-// How long ranks may go on after SIGTERM, to save their work. Slurm's SIGKILL follows after 30 s.
-inline constexpr Time kTimeToSave = 25s;
-// A second SIGTERM ends that time, unless it comes this soon: `timeout` sends each signal twice.
+// A second SIGTERM ends the time that ranks have to save, unless it comes this soon: `timeout`
+// sends each signal twice.
 inline constexpr Time kSameSignal = 1s;
 
 }  // namespace tidelock::launch

@@ -8,6 +8,7 @@
 #include "base/format.hpp"
 #include "launch/ensemble/ensemble.hpp"
 #include "launch/machine/accountant.hpp"
+#include "launch/machine/last_saves.hpp"
 #include "launch/watch/health_words.hpp"
 #include "launch/watch/words.hpp"
 
@@ -119,6 +120,7 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
   if (type == "machine") return describe_machine();
   if (type == "fault") return fault(request);
   if (type == "drain") return drain(request);
+  if (type == "save") return save(request);
   if (type == "add") return add(request);
   if (type == "plan") return {{"plan", plan_}, {"self", self_}, {"seconds", seconds_run()}};
   if (type == "try_folder" && ensemble_ != nullptr) return {{"syncs", ensemble_->try_folder()}};
@@ -245,6 +247,16 @@ Json AdminDesk::drain(const Json& request) {
   }
   engine_.set_draining(machine, request.at("draining"));
   return Json::object();
+}
+
+Json AdminDesk::save(const Json& request) {
+  if (request.at("begin")) engine_.pacer().ask_all(false);
+  Json owed = Json::array();
+  for (const auto& debt : saves_owed(engine_)) {
+    owed.push_back(
+        {{"name", debt.name.text()}, {"has_met", debt.has_met}, {"is_saving", debt.is_saving}});
+  }
+  return {{"owed", owed}};
 }
 
 Json AdminDesk::fault(const Json& request) {

@@ -50,6 +50,7 @@ class AdminDesk {
   Json describe_rank(const RankProcesses::View& view) const;
   Json fault(const Json& request);
   Json drain(const Json& request);
+  Json save(const Json& request);
 
   const Plan& plan_;
   std::string job_id_;

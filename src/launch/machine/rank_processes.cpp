@@ -402,9 +402,26 @@ bool RankProcesses::can_save(const Process& process) const {
 
 void RankProcesses::dismiss(Rank first, Rank end) {
   for (auto& [rank, process] : processes_) {
-    if (rank >= first && rank < end && !process.dismissed)
+    if (rank >= first && rank < end && !process.dismissed && !process.spared)
       process.dismissed = signal(rank, can_save(process) ? SIGTERM : SIGKILL);
   }
+}
+
+void RankProcesses::spare(Rank rank) {
+  if (const auto found = processes_.find(rank); found != processes_.end())
+    found->second.spared = true;
+}
+
+bool RankProcesses::are_all_spared() const {
+  return std::ranges::all_of(
+      processes_, [](const auto& each) { return each.second.spared || each.second.ended; });
+}
+
+void RankProcesses::dismiss_for_good() {
+  for (auto& [rank, process] : processes_) {
+    if (process.spared && signal(rank, SIGKILL)) process.dismissed = true;
+  }
+  dismiss();
 }
 
 void RankProcesses::warn(bool signalled) {
@@ -419,7 +436,7 @@ void RankProcesses::warn(bool signalled) {
 
 void RankProcesses::terminate() {
   starter_.reset();
-  dismiss();
+  dismiss_for_good();
   // A wrapper whose program was dismissed early may still be cleaning up.
   std::erase_if(by_child_,
                 [](const auto& entry) { return entry.second->ended && !entry.second->dismissed; });

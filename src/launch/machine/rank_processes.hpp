@@ -61,6 +61,10 @@ class RankProcesses {
   // Dismisses every rank, also those that have yet to start. If `signalled`, those that run have
   // had their SIGTERM from elsewhere. Those that a signal has stopped are resumed, to save.
   void warn(bool signalled);
+  // Neither of those sends it SIGTERM. Once the job has ended, it is killed instead.
+  void spare(Rank rank);
+  bool are_all_spared() const;  // of those that have not ended
+  void dismiss_for_good();
   // SIGTERM is ending the whole job, and gives it its status. So the death of a rank's script tells
   // nothing more, and a program that outlives the script ends with its own status.
   void note_job_ending() { job_is_ending_ = true; }
@@ -94,6 +98,7 @@ class RankProcesses {
     std::vector<pid_t> paused;  // by strike()
     bool halt_told = false;
     bool dismissed = false;
+    bool spared = false;
     bool ended = false;
   };
 

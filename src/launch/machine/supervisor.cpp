@@ -14,6 +14,7 @@
 #include "launch/machine/admin_desk.hpp"
 #include "launch/machine/attempts.hpp"
 #include "launch/machine/event_recorder.hpp"
+#include "launch/machine/last_saves.hpp"
 #include "launch/machine/later_ranks.hpp"
 #include "launch/machine/rank_processes.hpp"
 #include "launch/machine/team_attempts.hpp"
@@ -97,6 +98,7 @@ class MachineSupervisor final : public engine::Supervisor {
     ranks_.prepare(plan_, engine);
     if (attempts_) attempts_->start(engine, lifeline_);
     if (teams_) teams_->start(engine);
+    if (folder_) last_saves_.emplace(engine, *disk_, ranks_, agent_);
   }
 
   void start_ranks() override {
@@ -110,6 +112,7 @@ class MachineSupervisor final : public engine::Supervisor {
     ranks_.tick(now);
     if (attempts_) attempts_->tick();
     if (teams_) teams_->tick();
+    if (last_saves_) last_saves_->tick(now);
     desk_->tick(now);
     if (folder_ && events_.is_first_live() && events_.has_majority()) folder_->show_life();
     if (const auto ending = ensemble_ != nullptr ? ensemble_->tick(now) : std::nullopt)
@@ -156,7 +159,7 @@ class MachineSupervisor final : public engine::Supervisor {
   void job_failed(const protocol::Verdict& flaw) override {
     agent_.send("flaw", {{"status", flaw.status}, {"reason", flaw.reason}});
   }
-  void dismiss_ranks() override { ranks_.dismiss(); }
+  void dismiss_ranks() override { ranks_.dismiss_for_good(); }
 
   void machine_changed(MachineId machine, protocol::MachineState state) override {
     events_.machine_changed(machine, state, read_clock());
@@ -243,6 +246,7 @@ class MachineSupervisor final : public engine::Supervisor {
       outcome["failed_ranks"] = Json::array();  // each attempt has had its own end
     if (plan_.has_attempts() && outcome.at("expelled") && !outcome.at("retired"))
       outcome["status"] = protocol::kUnfinishedStatus;
+    if (last_saves_) last_saves_->name_unwritten(events_);
     if (disk_ != nullptr && disk_->unwritten > 0 && outcome.at("majority")) {
       events_.checkpoint_event(
           {.trouble = "the job ended before the last save of a checkpoint was known to be in " +
@@ -298,6 +302,7 @@ class MachineSupervisor final : public engine::Supervisor {
   // A job that is complete has nothing to save, and only stays for the sake of silent machines.
   void prepare_for_end(const Json& verdict) {
     ranks_.note_job_ending();
+    if (last_saves_) last_saves_->begin();
     is_out_of_time_ = verdict.at("status") == kTimeLimitStatus;
     if (is_out_of_time_ && !engine_->is_job_running())
       engine_->abort_job({kTimeLimitStatus, verdict.at("reason")});
@@ -352,6 +357,7 @@ class MachineSupervisor final : public engine::Supervisor {
   std::optional<Attempts> attempts_;
   std::optional<TeamAttempts> teams_;
   std::optional<CheckpointFolder> folder_;
+  std::optional<LastSaves> last_saves_;
   Ensemble* ensemble_ = nullptr;  // attempts_ owns it
   protocol::checkpoint::Disk* disk_ = nullptr;
 };

@@ -185,7 +185,8 @@ void TeamAttempts::tick() {
       continue;
     const WorldEntry& entry = engine_->directory().world(world);
     if (!are_ranks_signalled_) ranks_.dismiss(entry.first, entry.end);
-    if (now >= *attempt.dismiss_at + kTimeToSave) engine_->doom_attempt(world, {});
+    if (now >= *attempt.dismiss_at + from_seconds(machine_->plan.limits.grace_s))
+      engine_->doom_attempt(world, {});
   }
   if (now < next_watch_) return;
   next_watch_ = now + kWatchEvery;

@@ -201,6 +201,10 @@ const std::vector<Option> kOptions = {
     {"--checkpoint-dir", "DIR",
      "also write checkpoints to DIR, which every host must see, for later jobs to restore",
      checkpoint_dir},
+    {"--grace", "SECONDS", "give ranks this long to save, after SIGTERM (default: 25)",
+     [](GivenOption& use) {
+       use.request.plan.limits.grace_s = parse_seconds(use.values[0], use.name, 0);
+     }},
     {"--checkpoint-every", "SECONDS",
      "save the state that ranks offer this often (default: as often as pays; 0 saves every offer)",
      [](GivenOption& use) {

@@ -66,6 +66,7 @@ struct Limits {
   double start_timeout_s = 60;
   double run_timeout_s = 0;  // 0 for none
   double linger_s = 30;
+  double grace_s = 25;             // from SIGTERM to the end. Slurm's SIGKILL follows after 30 s
   double checkpoint_every_s = -1;  // negative unless it is fixed
 };
 

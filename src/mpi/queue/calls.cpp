@@ -12,6 +12,7 @@
 #include "mpi/port/teams.hpp"
 #include "mpi/port/waiting.hpp"
 #include "mpi/queue/queue.hpp"
+#include "mpi/state/stopping.hpp"
 #include "wire/checkpoint.hpp"
 
 namespace tidelock::mpi::queue {
@@ -190,6 +191,7 @@ using mpi::queue::Queue;
 void Queue_take(MPI_Comm comm, const char* name, MPI_Count tasks, int result_bytes,
                 MPI_Count* task) {
   *task = MPIX_TASK_NONE;  // so that a loop that ignores errors ends
+  mpi::state::stand_by_if_stopping();
   *task = mpi::queue::take(mpi::intracomm_of(comm), name, {tasks, result_bytes});
 }
 
@@ -199,6 +201,7 @@ void Queue_done(MPI_Comm comm, const char* name, MPI_Count task, const void* res
 
 void Queue_result(const char* name, MPI_Count task, void* result, int* is_done) {
   mpi::message::begin_call();
+  mpi::state::enlist();
   Queue::named(name).use_existing([&](Client& client) {
     const auto bytes = static_cast<std::size_t>(client.header_with(task).result_bytes());
     *is_done =

@@ -3,6 +3,7 @@
 #include "mpi/state/offers.hpp"
 #include "mpi/state/reading.hpp"
 #include "mpi/state/state_call.hpp"
+#include "mpi/state/stopping.hpp"
 
 namespace tidelock::api {
 
@@ -12,6 +13,7 @@ void State_protect(const char* label, void* buf, MPI_Count count, MPI_Datatype t
   const std::size_t length = label == nullptr ? 0 : strnlen(label, state::kLongestLabel + 1);
   if (length == 0 || length > state::kLongestLabel)
     throw Error(MPI_ERR_ARG, "a label has 1 to {} bytes", state::kLongestLabel);
+  state::enlist();
   if (type == MPI_DATATYPE_NULL) return state::unprotect({label, length});
   state::protect({label, length}, buf, count, datatype_of(type));
 }
@@ -39,6 +41,7 @@ void State_read(const char* name, int rank, const char* label, MPI_Count offset,
   if (offset < 0) throw Error(MPI_ERR_ARG, "offset {} is negative", offset);
   check_count(*bytes);
   if (buf == nullptr && *bytes > 0) throw Error(MPI_ERR_BUFFER, "buf is a null pointer");
+  state::enlist();
   const state::Read read =
       state::read_array(checkpoint::checked_name(name), rank, label, offset,
                         {static_cast<std::byte*>(buf), static_cast<std::size_t>(*bytes)});

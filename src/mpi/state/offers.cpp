@@ -8,6 +8,7 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/port/account.hpp"
 #include "mpi/state/state_call.hpp"
+#include "mpi/state/stopping.hpp"
 
 namespace tidelock::mpi::state {
 namespace {
@@ -149,13 +150,15 @@ bool save_in_turn(Comm& comm, Offers& offers, const wire::CheckpointOffer& offer
 
 void meet(Comm& comm, const char* name, std::int64_t step) {
   message::begin_call();
+  note_offers();
   const Time now = read_clock();
   Offers& offers = offers_on(comm);
   Series& series = bring_to_front(offers, checkpoint::checked_name(name), now);
   series.left = 1;  // so that an error comes again
   const wire::CheckpointOffer offer{protected_bytes(), offers.pause.count(), offers.machines};
   const Time advice(
-      CheckpointCall({.call = fresh_contexts(1), .task = Task::kAdvise, .offer = offer})
+      CheckpointCall(
+          {.call = fresh_contexts(1), .task = Task::kAdvise, .name = series.name, .offer = offer})
           .await(nullptr)
           .interval_ns);
   const bool saves_all = advice == 0s;
@@ -178,6 +181,15 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
   series.met_at = read_clock();
 }
 
+// Only a name that was offered last can have left the engine expecting a save.
+void end_series(std::string_view name) {
+  const auto ends = [&](const auto& each) {
+    const std::list<Series>& series = each.second.series;
+    return !series.empty() && series.front().name.text() == name;
+  };
+  if (std::ranges::any_of(by_comm, ends)) note_nothing_to_save();
+}
+
 }  // namespace
 
 void offer(Comm& comm, const char* name, std::int64_t step) {
@@ -192,12 +204,16 @@ void restart_interval(const Comm& comm, std::string_view name) {
     series->saved_at = read_clock();
 }
 
-void settle_saves(std::string_view name) { checkpoint::await_results_of_saves(Name::of(name)); }
+void settle_saves(std::string_view name) {
+  checkpoint::await_results_of_saves(Name::of(name));
+  end_series(name);
+}
 
 void abandon_saves(std::string_view name) {
   for (auto& [context, offers] : by_comm) {
     if (offers.save && offers.save->name().text() == name) offers.save.reset();
   }
+  end_series(name);
 }
 
 }  // namespace tidelock::mpi::state

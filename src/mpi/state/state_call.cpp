@@ -5,6 +5,7 @@
 #include "mpi/collective/collective.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/state/reading.hpp"
+#include "mpi/state/stopping.hpp"
 
 namespace tidelock::mpi::state {
 namespace {
@@ -40,6 +41,7 @@ Error misfit(Comm& comm, const checkpoint::Name& name, const wire::CheckpointFac
 StateCall::StateCall(Comm& comm, const wire::CheckpointCall& its_request)
     : JointCall(comm, its_request) {
   message::begin_call();
+  enlist();
 }
 
 void StateCall::prepare() {

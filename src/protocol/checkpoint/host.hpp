@@ -31,6 +31,7 @@ struct EndedSave {
 
 class BlockPool;
 class Disk;
+class Pacer;
 class SendQueue;
 
 class Host {

@@ -13,6 +13,7 @@ constexpr Seconds kLongest = 600s;
 constexpr Seconds kCalmBefore = 3600s;
 // Losses are counted as if the job were this much older, so that an early one is no storm.
 constexpr Seconds kHeadStart = 60s;
+constexpr Time kNever = 1000h;
 // The cost of a first save is guessed.
 constexpr Seconds kPerSave = 2ms;
 constexpr double kBytesPerSecond = 500e6;
@@ -25,12 +26,24 @@ void Pacer::count_machines(std::size_t live, std::size_t lost) {
   lost_ = lost;
 }
 
-// Young's interval, for the losses that strike the rank's own group.
-std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer, Time now) {
+void Pacer::enlist(Rank rank) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
-  saver.offers = true;
+  saver.is_enlisted = true;
+  saver.offers = saver.is_asked = saver.is_answering = false;
+  saver.reserved = 0;
+}
+
+// Young's interval, for the losses that strike the rank's own group.
+std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer, Time now,
+                                  const wire::CheckpointName& name) {
+  const std::lock_guard lock(mutex_);
+  Saver& saver = savers_[rank];
+  if (!std::exchange(saver.offers, true) && is_over_) ask(saver);
+  saver.has_met = true;
+  saver.name = name;
   if (saver.is_asked) return std::nullopt;
+  if (is_over_) return kNever;
   if (fixed_ >= 0s) return fixed_;
   const Seconds age = now - began_;
   Seconds between_losses = age + kCalmBefore;
@@ -84,9 +97,10 @@ void Pacer::save_ended(Rank rank, bool is_done) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
   saver.reserved = 0;
+  const bool has_answered = std::exchange(saver.is_answering, false);
   if (!is_done) return;
   saver.last_work = saver.work;
-  if (std::exchange(saver.is_answering, false)) saver.is_asked = false;
+  if (has_answered) saver.is_asked = false;
 }
 
 void Pacer::rank_ended(Rank rank) {
@@ -100,11 +114,40 @@ bool Pacer::offers(Rank rank) {
   return found != savers_.end() && found->second.offers;
 }
 
+void Pacer::ask(Saver& saver) {
+  saver.is_asked = true;
+  saver.is_answering = saver.has_met = false;
+}
+
 void Pacer::ask_to_save(Rank rank) {
   const std::lock_guard lock(mutex_);
-  Saver& saver = savers_[rank];
-  saver.is_asked = true;
-  saver.is_answering = false;
+  ask(savers_[rank]);
+}
+
+void Pacer::ask_all(bool is_last_time) {
+  const std::lock_guard lock(mutex_);
+  is_over_ |= is_last_time;
+  for (auto& [rank, saver] : savers_) {
+    if (saver.offers) ask(saver);
+  }
+}
+
+std::vector<Pacer::Debt> Pacer::debts() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Debt> all;
+  for (const auto& [rank, saver] : savers_) {
+    if (saver.is_asked) all.push_back({rank, saver.name, saver.has_met, saver.is_answering});
+  }
+  return all;
+}
+
+std::vector<Rank> Pacer::enlisted() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Rank> all;
+  for (const auto& [rank, saver] : savers_) {
+    if (saver.is_enlisted) all.push_back(rank);
+  }
+  return all;
 }
 
 bool Pacer::owes_save(Rank rank) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "wire/checkpoint.hpp"
 
@@ -16,6 +17,14 @@ class Pacer {
   // Whether the machine could take that many more bytes for copies.
   using HasRoom = std::function<bool(std::size_t bytes)>;
 
+  // A save that a rank has been asked for.
+  struct Debt {
+    Rank rank = 0;
+    wire::CheckpointName name;  // that it last offered
+    bool has_met = false;       // since it was asked
+    bool is_saving = false;
+  };
+
   // `fixed` is the user's interval, or negative.
   Pacer(Time fixed, Time now, HasRoom has_room)
       : fixed_(fixed), began_(now), has_room_(std::move(has_room)) {}
@@ -23,8 +32,11 @@ class Pacer {
   // Of the job: those that it has now, and those that have crashed or been expelled.
   void count_machines(std::size_t live, std::size_t lost);
 
+  // The rank makes State or Queue calls. It has nothing to save until its next offer.
+  void enlist(Rank rank);
   // The time from one save to the next, or none if the rank is to save now.
-  std::optional<Time> advise(Rank rank, const wire::CheckpointOffer& offer, Time now);
+  std::optional<Time> advise(Rank rank, const wire::CheckpointOffer& offer, Time now,
+                             const wire::CheckpointName& name = {});
   // Whether it is the turn of that group's save. The rank then has it until release() or its
   // result.
   bool reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer);
@@ -40,10 +52,17 @@ class Pacer {
   void ask_to_save(Rank rank);
   // False once a save that began after ask_to_save() is done, or the rank has ended.
   bool owes_save(Rank rank);
+  // Every rank that offers. After the last time, a rank saves only if it begins to offer.
+  void ask_all(bool is_last_time);
+  std::vector<Debt> debts();
+  std::vector<Rank> enlisted();
 
  private:
   struct Saver {
+    bool is_enlisted = false;
     bool offers = false;
+    bool has_met = false;
+    wire::CheckpointName name;
     bool is_asked = false;
     bool is_answering = false;  // its save began after it was asked
     ContextId group = 0;
@@ -52,10 +71,13 @@ class Pacer {
     Time last_work{};  // for the last that was done
   };
 
+  static void ask(Saver& saver);
+
   const Time fixed_;
   const Time began_;
   const HasRoom has_room_;
   std::mutex mutex_;
+  bool is_over_ = false;
   std::size_t live_ = 1;
   std::size_t lost_ = 0;
   std::map<Rank, Saver> savers_;

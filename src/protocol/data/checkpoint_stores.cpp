@@ -211,7 +211,7 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
   }
   auto asked = record.as<wire::CheckpointCall>();
   if (!asked || !asked->is_sound()) return false;
-  if (asked->task >= Task::kAdvise) {
+  if (asked->task >= Task::kEnlist) {
     pace(turn, rank, *asked);
     return true;
   }
@@ -233,9 +233,10 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
 }
 
 void CheckpointStores::pace(Turn& turn, Rank rank, const wire::CheckpointCall& call) {
+  if (call.task == Task::kEnlist) return pacer_->enlist(rank);
   wire::CheckpointResult result{.call = call.call, .outcome = Outcome::kDone};
   if (call.task == Task::kAdvise) {
-    const auto interval = pacer_->advise(rank, call.offer, context_.clock.now().running);
+    const auto interval = pacer_->advise(rank, call.offer, context_.clock.now().running, call.name);
     result.interval_ns = interval ? interval->count() : -1;
   } else if (!pacer_->reserve(rank, call.window, call.offer)) {
     result.outcome = Outcome::kNoMemory;

@@ -1,0 +1,67 @@
+#include "mpi/state/stopping.hpp"
+
+#include <poll.h>
+
+#include <csignal>
+
+#include "mpi/comm/comm.hpp"
+#include "mpi/port/channel.hpp"
+#include "mpi/port/srun_task.hpp"
+#include "wire/checkpoint.hpp"
+
+namespace tidelock::mpi::state {
+namespace {
+
+bool is_enlisted = false;
+bool has_offers = false;
+pid_t enlisted_process = 0;
+
+bool is_stopping() { return port::channel.page->is_saving_to_stop.load(); }
+
+// A scheduler signals every process of a job at about the same time. Any other SIGTERM kills the
+// rank as it would have, a second later.
+void on_sigterm(int /*signal*/, siginfo_t* info, void* /*context*/) {
+  constexpr int kLooks = 100;
+  const int error = errno;
+  const bool is_rank = getpid() == enlisted_process;
+  const bool may_be_for_all =
+      is_rank && info->si_pid != port::channel.page->engine_pid && info->si_pid != enlisted_process;
+  for (int i = 0; i < kLooks && may_be_for_all && !is_stopping(); ++i) poll(nullptr, 0, 10);
+  errno = error;
+  if (may_be_for_all && is_stopping()) return;
+  (void)std::signal(SIGTERM, SIG_DFL);
+  (void)std::raise(SIGTERM);
+}
+
+}  // namespace
+
+void enlist() {
+  if (std::exchange(is_enlisted, true)) return;
+  note_nothing_to_save();
+  struct sigaction action {};
+  sigaction(SIGTERM, nullptr, &action);
+  if (port::channel.page->folder_job == 0 || port::is_srun_task() || action.sa_handler != SIG_DFL)
+    return;
+  enlisted_process = getpid();
+  action.sa_sigaction = on_sigterm;
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  sigaction(SIGTERM, &action, nullptr);
+}
+
+void note_offers() {
+  enlist();
+  has_offers = true;
+}
+
+void note_nothing_to_save() {
+  has_offers = false;
+  port::tell_engine(
+      wire::CheckpointCall{.call = fresh_contexts(1), .task = wire::CheckpointTask::kEnlist});
+}
+
+void stand_by_if_stopping() {
+  enlist();
+  port::wait_until([] { return has_offers || !is_stopping(); });
+}
+
+}  // namespace tidelock::mpi::state

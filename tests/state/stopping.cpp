@@ -1,0 +1,40 @@
+// Runs until it is stopped. With `queue=1`, the first three tasks take one step each, and the
+// others never end. With `hang=1`, it makes no offer after the tenth.
+#include <csignal>
+
+#include "state/model.hpp"
+using namespace test;
+
+namespace {
+
+void complain(int /*signal*/) { CHECK(write(STDOUT_FILENO, "got SIGTERM\n", 12) > 0); }
+
+void run(Model& model, const std::string& name, bool is_endless) {
+  MPI_Count step = restore(name.c_str());
+  if (step >= 0) model.check(step);
+  if (me == 0) printf("%s found %lld\n", name.c_str(), static_cast<long long>(step));
+  for (int offers = 1; offers == 1 || is_endless; ++offers) {
+    model.set(++step);
+    sleep_for(0.01);
+    barrier();
+    MPIX_State_offer(MPI_COMM_WORLD, name.c_str(), step);
+    if (offers != 10) continue;
+    barrier();
+    printf("%s runs in process %d\n", name.c_str(), getpid());
+    while (number("hang", 0) != 0) pause();
+  }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  options["errors"] = "fatal";
+  join_job(argc, argv);
+  if (number("handler", 0) != 0) CHECK(std::signal(SIGTERM, complain) != SIG_ERR);
+  Model model(10'000);
+  if (number("queue", 0) == 0) run(model, "tide", true);
+  for (MPI_Count task = 0;; MPIX_Queue_done(MPI_COMM_WORLD, "storms", task, nullptr)) {
+    MPIX_Queue_take(MPI_COMM_WORLD, "storms", 10, 0, &task);
+    run(model, "storms/" + std::to_string(task), task >= 3);
+  }
+}

@@ -1,0 +1,89 @@
+"""`tidelock save`, and the saves that SIGTERM and the time limit bring about."""
+
+import re
+import signal
+
+import pytest
+
+from harness.process import eventually, send_signal
+from launch.support import Tool
+from state.test_offers import events
+
+TEAMS = ["--team-size", 2]
+
+
+@pytest.fixture
+def start(mpi, tmp_path, monkeypatch):
+    """Returns a job whose four ranks run, and which would not save by itself."""
+    monkeypatch.setenv("TIDELOCK_RUN_DIR", str(tmp_path / "run"))
+
+    def start_job(*words, options=(), has_folder=True):
+        folder = ["--checkpoint-dir", tmp_path / "saves"] if has_folder else []
+        options = ["--checkpoint-every", 1000, *folder, *options]
+        job = mpi.start("state/stopping", *words, ranks=4, machines=2, options=options)
+        eventually(lambda: len(pids_of(job)) == 4, story=lambda: job.output)
+        return job
+
+    return start_job
+
+
+def pids_of(job):
+    return [int(pid) for pid in re.findall(r"runs in process (\d+)\n", job.output)]
+
+
+def found_by(job):
+    return {name: int(step) for name, step in re.findall(r"(\S+) found (\S+)\n", job.output)}
+
+
+def terminate(job):
+    send_signal([job.pid], signal.SIGTERM)
+    return job.wait(check=False)
+
+
+def test_the_command_has_every_team_save(mpi, start):
+    job = start("queue=1", options=TEAMS, has_folder=False)
+    assert Tool(mpi)("save").stdout == 'saved "storms/3", "storms/4"\n'
+    names = eventually(lambda: len(saves := events(job, "save")) >= 2 and saves)
+    assert {save["name"] for save in names} == {"storms/3", "storms/4"}
+    assert terminate(job).returncode == 143  # without a folder
+
+
+def test_the_command_names_a_program_that_makes_no_offer(mpi, start):
+    start("hang=1")
+    result = Tool(mpi)("save", "--wait", "0.5", check=False)
+    assert result.returncode == 1 and 'no offer of "tide"' in result.stderr
+
+
+@pytest.mark.parametrize("to_all", [False, True], ids=["mpiexec", "every process"])
+def test_sigterm_saves_and_a_later_job_goes_on(start, to_all):
+    job = start(f"handler={int(not to_all)}", options=["--grace", 1000])
+    if to_all:
+        job.signal_all(signal.SIGTERM)
+    result = job.wait(check=False) if to_all else terminate(job)
+    assert result.returncode == 75, str(result)
+    assert "got SIGTERM" not in result.stdout and "not written" not in result.stderr
+    assert found_by(start())["tide"] == events(job, "save")[-1]["step"] >= 9
+
+
+def test_sigterm_saves_the_queue_and_the_tasks_of_teams(start):
+    result = terminate(start("queue=1", options=[*TEAMS, "--grace", 1000]))
+    assert result.returncode == 75 and "not written" not in result.stderr, str(result)
+    found = found_by(start("queue=1", options=TEAMS))
+    assert found.keys() == {"storms/3", "storms/4"} and min(found.values()) >= 9
+
+
+def test_what_is_not_saved_within_the_grace_is_named(start):
+    result = terminate(start("hang=1", options=["--grace", 1]))
+    assert result.returncode == 75 and '"tide": not written to disk' in result.stderr
+
+
+def test_sigterm_to_one_rank_still_kills_it(start):
+    job = start()
+    send_signal(pids_of(job)[:1], signal.SIGTERM)
+    assert job.wait(check=False).returncode == 143
+
+
+def test_the_time_limit_saves_beforehand(start):
+    result = start(options=["--timeout", 16, "--grace", 8]).wait(check=False)
+    assert result.returncode == 124 and 8 <= result.seconds < 16, str(result)
+    assert found_by(start())["tide"] >= 9
