@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <string>
 #include <string_view>
 
 #include "wire/record.hpp"
@@ -17,6 +18,10 @@ struct CheckpointName {
     CheckpointName name;
     text.copy(name.bytes.data(), kLongest);
     return name;
+  }
+  // The names of a member of an ensemble start with this.
+  static std::string prefix_of_member(std::uint32_t member) {
+    return std::string("#").append(std::to_string(member)).append("/");
   }
   std::string_view text() const { return {bytes.begin(), std::ranges::find(bytes, '\0')}; }
   auto operator<=>(const CheckpointName&) const = default;

@@ -27,7 +27,6 @@ int main(int argc, char** argv) {
   MPI_Win_fence(0, window);
   if (is("hang-finalize")) MPI_Win_free(&window);
 
-  if (is("checkpoint")) MPIX_Win_checkpoint(window, "shared by all members", 1);
   if (is("hang-lock")) {
     if (rank == size - 1) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, rank, 0, window);
     MPI_Barrier(MPI_COMM_WORLD);

@@ -48,7 +48,7 @@ def is_gone(pid):
 
 
 def test_an_abort_a_crash_or_a_hang_touches_no_other_attempt(ensemble):
-    expected = dict.fromkeys(["abort", "exit", "segv", "spawn", "checkpoint"], ["program"])
+    expected = dict.fromkeys(["abort", "exit", "segv", "spawn"], ["program"])
     expected |= dict.fromkeys(
         ["hang-receive", "hang-fence", "hang-lock", "hang-finalize"], ["stalled"]
     )

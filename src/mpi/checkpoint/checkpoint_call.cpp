@@ -7,6 +7,7 @@
 #include "mpi/message/transfer.hpp"
 #include "mpi/port/account.hpp"
 #include "mpi/port/listeners.hpp"
+#include "mpi/port/teams.hpp"
 #include "mpi/port/waiting.hpp"
 #include "mpi/port/worlds.hpp"
 
@@ -36,6 +37,18 @@ void take_result(const wire::Record& record) {
     port::note_restored(call.name.text(), is_done ? result.step : -1, Time(result.facts.age_ns));
 }
 
+// Each member of an ensemble has names of its own. One that is then too long ends in its hash.
+Name in_job(const Name& name) {
+  if (!port::is_in_ensemble()) return name;
+  std::string text = Name::prefix_of_member(port::attempt_of(port::my_rank()).member);
+  text += name.text();
+  if (text.size() >= Name::kLongest) {
+    const std::string hash = formatted("~{:016x}", std::hash<std::string>()(text));
+    text = text.substr(0, Name::kLongest - hash.size()) + hash;
+  }
+  return Name::of(text);
+}
+
 std::optional<Error> obstacle(const Comm* members) {
   if (auto error = message::obstacle(members ? members->context : kNoContext, message::kAnyPeer)) {
     return error;
@@ -51,11 +64,6 @@ std::optional<Error> obstacle(const Comm* members) {
 }  // namespace
 
 Name checked_name(const char* text) {
-  // A name belongs to the whole job, so one member would restore another's bytes.
-  if (port::is_in_ensemble()) {
-    throw Error(MPI_ERR_UNSUPPORTED_OPERATION,
-                "a member of `tidelock ensemble` has no checkpoints; run it with mpiexec");
-  }
   const std::size_t length = text == nullptr ? 0 : strnlen(text, Name::kLongest + 1);
   if (length == 0 || length > Name::kLongest) {
     throw Error(MPI_ERR_ARG, "the name of a checkpoint has 1 to {} bytes", Name::kLongest);
@@ -87,7 +95,9 @@ void check(Outcome outcome, const Name& name) {
     case Outcome::kRefused:
       throw Error(MPI_ERR_OTHER, "another rank could not lock its own segment");
     case Outcome::kNoFolder:
-      throw Error(MPI_ERR_UNSUPPORTED_OPERATION, "the job was started without --checkpoint-dir");
+      throw Error(MPI_ERR_UNSUPPORTED_OPERATION, "{}",
+                  port::is_in_ensemble() ? "the checkpoints of an ensemble are kept only in memory"
+                                         : "the job was started without --checkpoint-dir");
     case Outcome::kNoSpace:
       throw Error(MPI_ERR_NO_SPACE, "the checkpoint folder has no room for '{}'", name.text());
     case Outcome::kFileError:
@@ -102,7 +112,9 @@ void check(Outcome outcome, const Name& name) {
 CheckpointCall::CheckpointCall(const wire::CheckpointCall& call) : id_(call.call) {
   port::listeners.checkpoints = take_result;
   calls[id_] = {call.name, call.task, read_clock()};
-  port::tell_engine(call);
+  wire::CheckpointCall sent = call;
+  sent.name = in_job(call.name);
+  port::tell_engine(sent);
 }
 
 CheckpointCall::~CheckpointCall() { end(); }

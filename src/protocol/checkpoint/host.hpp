@@ -56,6 +56,8 @@ class Host {
   virtual bool has_failed(Rank rank) = 0;
   virtual void checkpoint_event(const CheckpointEvent& event) = 0;
   virtual void save_ended(const EndedSave& /*save*/) {}
+  // Nobody will use that name again.
+  virtual bool is_retired(const wire::CheckpointName& /*name*/) { return false; }
   // About the same on every machine.
   virtual Time shared_time() = 0;
   // Null if the job has no checkpoint folder.

@@ -68,6 +68,10 @@ bool Registrar::start_something() {
     phase_ = Phase::kAsking;
     return true;
   }
+  if (!list_.blank() && post_.host.is_retired(name_)) {
+    commit({});
+    return true;
+  }
   if (needs_census()) {
     start_census();
     return true;

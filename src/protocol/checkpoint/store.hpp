@@ -41,6 +41,8 @@ class CheckpointStore {
   }
   bool wants_tick() const { return review_due_ || (cataloguer_ && cataloguer_->wants_tick()); }
   void tick();
+  // Drops those that the host has retired.
+  void review_names() { review_due_ = true; }
 
   // Only work() compares, sends, merges and frees copies, and about `allowance` of that each time.
   bool busy() const { return !expelled() && copies_.busy(); }

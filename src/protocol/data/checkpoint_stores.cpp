@@ -53,6 +53,11 @@ struct CheckpointStores::Local final : checkpoint::Host {
     return all.ends_.is_rank(rank) &&
            (all.ends_.is_fenced(rank) || directory.world(directory.world_of(rank)).has_ended);
   }
+  bool is_retired(const wire::CheckpointName& name) override {
+    turn->stop_writing();
+    const std::lock_guard lock(all.mutex_);
+    return all.retired_.contains(name.text().substr(0, name.text().find('/') + 1));
+  }
   void save_ended(const checkpoint::EndedSave& save) override { all.save_ended(save); }
   Time shared_time() override { return all.context_.lease_clock.read(turn->now); }
   void checkpoint_event(const CheckpointEvent& event) override {
@@ -325,6 +330,16 @@ void CheckpointStores::set_established(MachineId last) {
     established_ = last + 1;
   }
   machine_changed(last);
+}
+
+void CheckpointStores::retire_member(std::uint32_t member) {
+  {
+    const std::lock_guard lock(mutex_);
+    retired_.insert(wire::CheckpointName::prefix_of_member(member));
+  }
+  for (Local* held : by_slot_) {
+    if (held != nullptr) held->run_in_store([held] { held->store.review_names(); });
+  }
 }
 
 void CheckpointStores::when_lists_rest(std::function<void()> action) {

@@ -64,6 +64,7 @@ class CheckpointStores {
   // Calls it now or in a tick, once every list here is held by those that the news so far calls
   // for.
   void when_lists_rest(std::function<void()> action);
+  void retire_member(std::uint32_t member);  // of an ensemble, with all its checkpoints
   void tick();
   // This machine is draining, and no copy or list depends on it any more.
   bool is_drained();
@@ -116,7 +117,8 @@ class CheckpointStores {
   std::map<MachineId, std::size_t> last_change_;  // as a value of changes_
   std::set<MachineId> draining_;
   std::set<MachineId> slow_;
-  std::uint32_t established_ = 0;  // machines
+  std::set<std::string, std::less<>> retired_;  // prefixes of names
+  std::uint32_t established_ = 0;               // machines
 };
 
 }  // namespace tidelock::protocol

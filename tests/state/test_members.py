@@ -1,0 +1,33 @@
+"""Each member of an ensemble has checkpoints of its own."""
+
+import json
+import os
+import re
+import signal
+
+from harness.faults import deliver
+from harness.process import eventually
+from members.conftest import Ensemble
+
+
+def test_a_members_saves_outlive_its_machine_and_end_with_it(mpi, tmp_path):
+    ensemble = Ensemble(mpi, tmp_path)
+    options = "--members 2 -n 2 --machines 5 --slots 2"
+    run = ensemble.start(options, command=[mpi.program("state/member")])
+
+    def await_line(attempt, pattern):
+        path = ensemble.state / attempt / "stdout"
+        return eventually(lambda: path.exists() and re.search(pattern, path.read_text()))
+
+    def checkpoints():
+        return json.loads(ensemble.tool("status", "--json", "--interval", "0"))["checkpoints"]
+
+    pids = [int(await_line(f"{member}/1", r"saved in process (\d+)\n")[1]) for member in (0, 1)]
+    for member, victim in enumerate([pids[0], -os.getpgid(pids[1])]):
+        assert not deliver(signal.SIGKILL, [victim])
+        await_line(f"{member}/2", "restored")
+    (tmp_path / "hold.0").touch()
+    eventually(lambda: [each["name"][:3] for each in checkpoints()] == ["#1/"] * 3)
+    (tmp_path / "hold.1").touch()
+    ensemble.end(run, 0)
+    assert ensemble.done().keys() == {"0", "1"}
