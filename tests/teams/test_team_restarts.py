@@ -1,5 +1,6 @@
 """Which faults start a team again, where it then lies, and which end the job."""
 
+import ctypes
 import json
 import re
 import signal
@@ -10,6 +11,7 @@ import pytest
 from harness.faults import deliver
 from harness.process import eventually, state
 
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 TWO_TEAMS = "-n 4 --team-size 2 --machines 2"
 SPREAD = "-n 8 --team-size 2 --team-span 2 --machines 5 --spare-machines 1"
 
@@ -78,6 +80,17 @@ def test_a_rank_that_stays_paused_counts_as_lost(teams):
     assert time.monotonic() - began >= 5
     assert "was paused for 5 s (--expel-after)" in teams.finish().stderr
     assert teams.attempts() == {0: 2, 1: 1}
+
+
+def test_a_rank_that_a_debugger_holds_is_not_lost(teams):
+    teams.start(f"{TWO_TEAMS} --expel-after 5")
+    held, ptrace = teams.places(0)[1].pid, ctypes.CDLL(None).ptrace
+    assert ptrace(PTRACE_SEIZE, held, 0, 0) == ptrace(PTRACE_INTERRUPT, held, 0, 0) == 0
+    assert teams.await_event("rank_stopped", rank=1)["cause"] == "debugger"
+    time.sleep(2)  # that event comes after 5 s
+    assert ptrace(PTRACE_DETACH, held, 0, 0) == 0
+    teams.finish()
+    assert teams.attempts() == {0: 1, 1: 1}
 
 
 def test_a_suspended_job_loses_no_team(teams):
