@@ -1,6 +1,7 @@
 // Times the start of teams, and their restart after the loss of a machine. Steps only sleep.
 //
-//   mpiexec -n 16384 --team-size 16 --team-span 16 ... team_restarts $(date +%s.%N) AFTER HOST [silence]
+//   mpiexec -n 16384 --team-size 16 --team-span 16 ... team_restarts $(date +%s.%N) AFTER HOST
+//   [silence]
 //
 // The first argument is the instant of the launch, and the hosts' clocks must agree. AFTER seconds
 // later, the machine whose name ends with HOST crashes or stops. Each attempt prints when it has

@@ -92,7 +92,9 @@ def test_sigterm_to_one_host_has_its_teams_save_even_if_they_must_then_wait(team
 def test_sigterm_to_one_hosts_own_mpiexec_drains_it(teams, network):
     net = network(3)
     options = f"-n 2 --team-size 1 --spare-machines 1 {NO_SAVES}"
-    shares = [teams.start_share(net, host, options, teams.program, "offers=1") for host in net.hosts]
+    shares = [
+        teams.start_share(net, host, options, teams.program, "offers=1") for host in net.hosts
+    ]
     teams.order("go on", 1)
     deliver(signal.SIGTERM, [shares[1].pid])
     assert teams.places(1, 2)[0].host == net.addresses[2]

@@ -243,3 +243,20 @@ def test_sigterm_to_all_processes_of_a_host_moves_its_teams(teams, on_sigterm):
     assert teams.machines(2, 2) == teams.machines(3, 2) == [2, 4]
     teams.finish()
     assert teams.attempts() == {0: 1, 1: 1, 2: 2, 3: 2}
+
+
+def test_a_team_that_waits_starts_on_a_host_that_joins(teams, network):
+    net = network(3)
+    net.hostfile.write_text("".join(f"{address}\n" for address in net.addresses[:2]))
+    for host in (0, 1):
+        teams.start_share(net, host, "-n 2 --team-size 1")
+    teams.places(0)
+    teams.crash(teams.places(1)[0])
+    teams.await_event("team_waiting", team=1)
+    first, _, new = net.addresses
+    joiner = teams.start(
+        f"--join {first} --self {new} --key-file {net.key_file}", prefix=net.prefix(2)
+    )
+    assert teams.places(1, 2)[0].host == new
+    teams.finish()
+    joiner.wait()

@@ -62,8 +62,8 @@ void Additions::start(std::uint64_t token, const Host& host, const std::vector<H
   }
   if (members.empty()) throw UserError("mpiexec hears no machine of the job", 1);
   plan_.members.clear();
-  std::ranges::sample(members, std::back_inserter(plan_.members), others.empty() ? kMembersToAsk : kUnheardToAsk,
-                      std::mt19937_64(token));
+  std::ranges::sample(members, std::back_inserter(plan_.members),
+                      others.empty() ? kMembersToAsk : kUnheardToAsk, std::mt19937_64(token));
   pending_[agents_.add(host).machine] = {
       token, clock_.running() + from_seconds(plan_.limits.start_timeout_s)};
 }

@@ -23,7 +23,8 @@ void Rejoins::put_off(Record& record) const {
   record.try_at = clock_.running() + std::min(kFirstWait * factor, kLongestWait);
 }
 
-// A host's own launcher tries once, since its exit would wait for more, perhaps after the job's end.
+// A host's own launcher tries once, since its exit would wait for more, perhaps after the job's
+// end.
 void Rejoins::expelled(const Host& host) {
   Record& record = hosts_[host.name];
   if (clock_.running() - record.joined_at >= kForgetAfter) record.expulsions = 0;
