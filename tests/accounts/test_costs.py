@@ -1,7 +1,10 @@
 """What a loss would cost, and what one has cost."""
 
 import json
+import os
 import re
+import signal
+import time
 
 import pytest
 
@@ -136,3 +139,16 @@ def test_damaged_figures_are_left_out(tool, tmp_path):
     report = tool.json("report", "events")
     assert (report["damaged_lines"], report["shares"]["computing"]) == (len(bad), 1)
     assert "100% computing" in tool("report", "events", "--html").stdout
+
+
+def test_machines_record_their_time_without_their_mpiexec(mpi, tool, go):
+    job = mpi.start(PLANTED, "hangs", ranks=2, machines=2)
+    job.wait_for("^ready")
+    os.kill(job.pid, signal.SIGKILL)
+    killed = time.time()
+    later = {0, 1}.issubset
+    eventually(
+        lambda: later(r["machine"] for r in records(job, "time_spent") if r["time"] > killed)
+    )
+    go.touch()
+    eventually(lambda: not job.pids())

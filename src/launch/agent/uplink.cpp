@@ -102,7 +102,28 @@ std::uint64_t Uplink::next_number() {
   return ++published_;
 }
 
+// Totals come all the time, and each makes up for the last. So they are not worth a spool, and
+// their loss is no lost output.
+void Uplink::pass_on_totals(const Json& record) {
+  if (plan_.output.events_file.empty()) return;
+  const Json message{{"records", Json::array({record})}};
+  if (attended()) {
+    if (channel_->unsent_bytes() < window_bytes(plan_)) send("events", message);
+  } else if (gone_ || transcript_) {
+    open_transcript().show("events", message);
+  }
+}
+
 void Uplink::publish(const std::string& type, Json message) {
+  if (type == "events") {
+    auto& records = message.at("records").get_ref<Json::array_t&>();
+    const auto is_totals = [](const Json& record) { return record.at("event") == "time_spent"; };
+    for (const Json& record : records) {
+      if (is_totals(record)) pass_on_totals(record);
+    }
+    std::erase_if(records, is_totals);
+    if (records.empty()) return;
+  }
   if (backlog_.empty() && !launcher_stopped()) return deliver(type, std::move(message));
   backlog_.push({type, std::move(message)});
 }
@@ -227,8 +248,12 @@ void Uplink::conclude_alone(const Json& outcome) {
 }
 
 Transcript& Uplink::own_transcript() {
-  if (transcript_) return *transcript_;
   has_spooled_ = true;
+  return open_transcript();
+}
+
+Transcript& Uplink::open_transcript() {
+  if (transcript_) return *transcript_;
   // On another host the standard descriptors lead back to the launcher. Here they cannot be
   // written, which sends everything to the spool file.
   if (!is_local()) {

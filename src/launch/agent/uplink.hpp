@@ -76,7 +76,9 @@ class Uplink {
   void deliver(const std::string& type, Json message);
   bool nothing_gets_through() const;
   void write_unacknowledged();
+  void pass_on_totals(const Json& record);
   Transcript& own_transcript();
+  Transcript& open_transcript();  // the same, for what writes no line
 
   const Plan& plan_;
   MachineId self_;  // as the launcher counts
