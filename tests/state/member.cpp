@@ -16,7 +16,7 @@ int main(int argc, char** argv) {
         model.set(step);
         CHECK_MPI(MPIX_State_save(MPI_COMM_WORLD, name.c_str(), step++));
       }
-      if (me == 0) printf("saved in process %d\n", getpid());
+      if (me == 0) printf("saved in process %d on %s\n", getpid(), machine_name().c_str());
       pause();
     }
     model.check(own);

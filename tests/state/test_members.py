@@ -1,7 +1,6 @@
 """Each member of an ensemble has checkpoints of its own."""
 
 import json
-import os
 import re
 import signal
 
@@ -22,10 +21,11 @@ def test_a_members_saves_outlive_its_machine_and_end_with_it(mpi, tmp_path):
     def checkpoints():
         return json.loads(ensemble.tool("status", "--json", "--interval", "0"))["checkpoints"]
 
-    pids = [int(await_line(f"{member}/1", r"saved in process (\d+)\n")[1]) for member in (0, 1)]
-    for member, victim in enumerate([pids[0], -os.getpgid(pids[1])]):
-        assert not deliver(signal.SIGKILL, [victim])
-        await_line(f"{member}/2", "restored")
+    places = [await_line(f"{member}/1", r"saved in process (\d+) on (\S+)\n") for member in (0, 1)]
+    assert not deliver(signal.SIGKILL, [int(places[0][1])])
+    await_line("0/2", "restored")
+    ensemble.tool("fault", "kill", "--machine", places[1][2])
+    await_line("1/2", "restored")
     (tmp_path / "hold.0").touch()
     eventually(lambda: [each["name"][:3] for each in checkpoints()] == ["#1/"] * 3)
     (tmp_path / "hold.1").touch()
