@@ -53,7 +53,7 @@ Any exit code but 0 now fails the attempt or the job. A code of 128 plus a signa
 - Shares of `--self` reach the limit at different moments. The first passes it on, at doubling distances, or the others would give 143 for its ranks' deaths.
 - A job that is complete, and only stays for a silent machine, still ends at once with its own status.
 
-**What is left.** The signal reaches two machines up to 100 ms apart. A rank without an error handler that is in a call can have a fatal error first, and that abort does not wait for the disk. `SIGTERM` has the same gap. To drop such an abort once the job is ending should close both, and was not built.
+**A gap, since closed.** The signal reaches two machines up to 100 ms apart. A rank without an error handler that was in a call could have a fatal error first, and that abort did not wait for the disk. Each machine of a job with a folder now learns that the job is ending before any rank is signalled, and such a rank then dies of `SIGTERM` and aborts nothing.
 
 ## Python's files
 

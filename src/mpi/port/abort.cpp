@@ -1,6 +1,7 @@
 // Ends the job from one rank, with its buffered output written first.
 #include <fmt/format.h>
 
+#include <csignal>
 #include <cstdio>
 #include <thread>
 
@@ -35,12 +36,22 @@ void await_news_of_death() {
   }
 }
 
+// As the job's SIGTERM is about to have it do.
+[[noreturn]] void die() {
+  (void)std::signal(SIGTERM, SIG_DFL);
+  (void)std::raise(SIGTERM);
+  leave();
+}
+
 [[noreturn]] void abort_as(const wire::Abort& abort, std::string_view reason) {
   exit_status = abort.status;
   if (!channel.launched || channel.mailbox == nullptr) {
     fmt::print(stderr, "{}\n", reason);
   } else {
     if (abort.follows_death != 0) await_news_of_death();
+    // Its peer only had the signal first, and an abort would cut the last writes short.
+    if (abort.follows_death != 0 && channel.page->is_saving_to_stop && team_count() == 0)
+      flush_output_and(die);
     reason = reason.substr(0, 1024);
     std::byte* body = begin_record(wire::header_for<wire::Abort>(0, channel.rank, reason.size()));
     std::memcpy(wire::put(body, abort), reason.data(), reason.size());
