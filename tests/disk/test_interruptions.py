@@ -274,6 +274,8 @@ def outlive_during_the_last_writes(folder, gate, stuck, lost):
 def test_the_time_limit_leaves_the_last_save_on_disk(folder, gate, stuck, errors):
     job = folder.session(f"errors={errors}", env=stuck, options=["--timeout", 10])
     hold_up_a_write(job, gate)
+    if errors == "return":
+        job.ask("wait")  # or the program's own check would fail, at another rank's death
     eventually(lambda: all(state(rank) == "Z" for rank in job.pids))
     gate.unlink()
     assert job.processes[0].wait(check=False).returncode == 124

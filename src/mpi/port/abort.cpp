@@ -50,8 +50,8 @@ void await_news_of_death() {
   } else {
     if (abort.follows_death != 0) await_news_of_death();
     // Its peer only had the signal first, and an abort would cut the last writes short.
-    if (abort.follows_death != 0 && channel.page->is_saving_to_stop && team_count() == 0)
-      flush_output_and(die);
+    const bool has_lost_peer = abort.follows_death != 0 || any_failed();
+    if (has_lost_peer && channel.page->is_saving_to_stop && team_count() == 0) flush_output_and(die);
     reason = reason.substr(0, 1024);
     std::byte* body = begin_record(wire::header_for<wire::Abort>(0, channel.rank, reason.size()));
     std::memcpy(wire::put(body, abort), reason.data(), reason.size());
