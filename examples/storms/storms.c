@@ -17,7 +17,7 @@ static double* halos;      /* a window with two cells for even steps and two for
 static MPI_Win win;
 
 static void initialize(MPI_Count storm) {
-  const double landfall = ranks * (storm + 0.5) / storms;
+  const double landfall = ranks * ((double)(storm * 37 % 101) + 0.5) / 101;
   for (int i = 0; i <= cells; i++) {
     const double distance = 20 * (rank + (double)i / cells - landfall);
     eta[i] = (double)(1 + storm % 3) / (1 + distance * distance);

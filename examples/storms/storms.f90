@@ -56,7 +56,7 @@ contains
     integer(long) :: storm
     real(8) :: landfall, distance
     integer :: i
-    landfall = ranks*(storm + 0.5d0)/storms
+    landfall = (ranks*(mod(storm*37, 101_long) + 0.5d0))/101
     do i = 0, cells
       distance = 20*((rank + real(i, 8)/cells) - landfall)
       eta(i) = (1 + mod(storm, 3_long))/(1 + distance*distance)

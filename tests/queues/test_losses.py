@@ -112,9 +112,11 @@ def test_no_task_is_stranded_when_the_other_teams_have_left(cued):
 
 def test_the_task_of_a_team_that_waits_goes_to_another(cued):
     job = cued("tasks=5", ranks=3, machines=3, options=teams(1))
-    struck, helper, _ = sorted(await_takes(job, 3), reverse=True)
+    *others, struck = sorted(await_takes(job, 3))
     struck.crash()
-    eventually(lambda: events(job, "team_waiting"))
+    # Each machine finds that out for itself, and the one that says so has.
+    witness = eventually(lambda: events(job, "team_waiting"))[0]["seen_by"]
+    helper = others[int(witness.rpartition("-m")[2])]
     job.finish(helper.task)
     assert await_takes(job, 2, team=helper.team)[1].task == struck.task
     job.finish()

@@ -119,3 +119,13 @@ def test_the_queue_s_host_is_lost_while_every_team_records(in_c, points, number)
     eventually((in_c.home / "storms.txt").exists, 120, lambda: job.output)
     deliver(signal.SIGCONT, [-group])
     assert in_c.answer(job) == calm
+
+
+def test_a_later_job_goes_on_after_a_power_cut_and_adds_storms(in_c, points):
+    calm = in_c.calm()
+    halfway = points.hold("joining_save", skip=2 * SIZE * STEPS + HALFWAY)
+    job = in_c.start_one_team("--checkpoint-dir", "saved")
+    halfway.wait()
+    job.kill()
+    later = in_c.answer(in_c.start(*teams(SIZE, "--checkpoint-dir", "saved"), storms=STORMS + 2))
+    assert later.startswith(calm) and later.count("\n") == STORMS + 2
