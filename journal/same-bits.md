@@ -42,3 +42,26 @@ operands differently in a loop's vector part and its tail, which different slici
 therefore pick the left NaN by a compare and a blend.
 
 `tests/collectives/brackets.cpp` compares every form with a model of the brackets. One of its operators is a hash, so any other bracket or order shows.
+
+## What it costs
+
+`bench/calls` against 0.5.0, in turns, 7 to 41 runs each, on four cores of a host whose load was 60 to 220. Each figure is the new time over the old,
+as the median of the pairs of runs. Rows differ by about a tenth from one series to the next, and three runs gave up to 1.4 where 21 gave 1.1.
+
+| Ranks/machines | Calls | Ratio |
+|---|---|--:|
+| 4/1 | Every reduction and scan, of 8 bytes | 0.98 to 1.07 |
+| 4/1 | Of 16 KiB and more | 0.92 to 1.06; a scan of 1 MiB 0.6 to 0.9 |
+| 4/4 | All | 0.85 to 1.08 |
+| 32/4 | All, before the last tuning, as a ratio of medians | 0.80 to 1.04 |
+| 8/4, 16/1, 64/4 | An allreduce of 8 bytes | 1.01, 1.07, and 1.04 or 1.12 in two series |
+| 16/1, not in the benchmark | A scan of 8 bytes | 1.12 to 1.20 |
+| 16/16, not in the benchmark | Long ones | 0.95 to 1.17 |
+| 6/2, 12/4, 28/4, which do not fit the brackets | 8 bytes | 0.87 to 1.26 |
+| The same | 16 KiB and more | Mostly 1.2 to 2.2 |
+
+The last row is the price of the rule: the bytes that leave a machine double. A reduce of 1 MiB there first took 3.8 times as long, again for page faults, so the room for a machine's
+several terms is now kept between calls. **Keeping all large working memory was worse:** with no large `free`, glibc never raised its threshold for `mmap`, every copy of an early message
+took fresh pages, and a persistent allreduce of 1 MiB on 4/1 took 1.7 times as long.
+
+Not tried: handing a machine's first terms to its neighbour, which sends fewer bytes for 7 × 2^k ranks but adds a step.

@@ -55,7 +55,7 @@ std::int64_t end_of_cluster(Walk walk) {
 }
 
 void read_alone(Storage& storage, Walk& walk, Payload& payload) {
-  Scratch sieve;
+  collective::KeptMemory sieve;
   while (!walk.done()) {
     const std::int64_t first = walk.offset();
     const std::int64_t block = std::min(walk.peek().length, payload.best_batch());

@@ -74,8 +74,8 @@ class Merge {
   std::vector<Run> own_runs_;
   std::vector<Run> served_runs_;
   std::int64_t own_bytes_ = 0;
-  Scratch served_bytes_;
-  Scratch chunk_;
+  collective::KeptMemory served_bytes_;
+  collective::KeptMemory chunk_;
   Coverage coverage_;
   MutableBytes unwritten_;  // in `chunk_`
   std::int64_t unwritten_at_ = 0;

@@ -38,7 +38,7 @@ Payload::Payload(const void* buffer, std::int64_t count, const Datatype& type, D
     bytes_ = count * external32_size(type);
     whole_ = scratch_.take(bytes_).data();
     if (direction == Direction::kRead) return;
-    Scratch native;
+    collective::KeptMemory native;
     const MutableBytes packed = native.take(count * type.size);
     cursor_for(count).pack(buffer_, packed);
     to_external32(type, count, packed.data(), whole_);
@@ -78,7 +78,7 @@ std::int64_t Payload::finish() {
     const std::int64_t item = external32_size(*type_);
     const std::int64_t count = (done_ + item - 1) / item;  // the file may end within the last
     std::fill(whole_ + done_, whole_ + count * item, std::byte{0});
-    Scratch native;
+    collective::KeptMemory native;
     const MutableBytes packed = native.take(count * type_->size);
     from_external32(*type_, count, whole_, packed.data());
     cursor_for(count).unpack(buffer_, packed.first(bytes));

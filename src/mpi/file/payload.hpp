@@ -1,8 +1,8 @@
 // A program's buffer, as the stream of bytes that goes to a file or comes from it.
 #pragma once
 
+#include "mpi/collective/kept_memory.hpp"
 #include "mpi/datatype/cursor.hpp"
-#include "mpi/file/scratch.hpp"
 #include "mpi/message/shelter.hpp"
 
 namespace tidelock::mpi::file {
@@ -43,7 +43,7 @@ class Payload {
   std::byte* whole_ = nullptr;  // the stream, if it lies in one piece; otherwise there is a cursor
   Cursor cursor_;
   MutableBytes batch_;
-  Scratch scratch_;
+  collective::KeptMemory scratch_;
 };
 
 }  // namespace tidelock::mpi::file

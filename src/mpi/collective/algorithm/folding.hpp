@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "mpi/collective/algorithm/operands.hpp"
+#include "mpi/collective/kept_memory.hpp"
 
 namespace tidelock::mpi::collective {
 
@@ -32,11 +33,13 @@ class TermRoom {
       : count_(terms),
         scratch_(terms * value_bytes),
         terms_{{scratch_.bytes().data(), value_bytes}} {}
-  // Uses `room_for_one` if that is enough.
-  TermRoom(int terms, MutableBytes room_for_one)
-      : count_(terms),
-        scratch_(terms == 1 ? 0 : terms * room_for_one.size()),
-        terms_{terms == 1 ? room_for_one : scratch_.piece(0, room_for_one.size())} {}
+  // Uses `room_for_one` if that is enough. More comes on top of a call's other working memory, and
+  // would make malloc give all of that back to the system each time, so it is kept.
+  TermRoom(int terms, MutableBytes room_for_one) : count_(terms), terms_{room_for_one} {
+    if (terms == 1 || room_for_one.empty()) return;
+    kept_ = std::make_unique<KeptMemory>();
+    terms_.first = kept_->take(terms * room_for_one.size()).first(room_for_one.size());
+  }
 
   int count() const { return count_; }
   Terms<MutableBytes> terms() const { return terms_; }
@@ -44,7 +47,8 @@ class TermRoom {
 
  private:
   int count_;
-  Scratch scratch_;
+  Scratch scratch_{0};
+  std::unique_ptr<KeptMemory> kept_;
   Terms<MutableBytes> terms_;
 };
 

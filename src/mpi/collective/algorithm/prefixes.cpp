@@ -52,7 +52,7 @@ class Ledger {
 
   const Fold& fold_;
   Bytes mine_;
-  boost::container::small_vector<Entry, 32> entries_;
+  boost::container::small_vector<Entry, 16> entries_;
   Scratch room_{0};
 };
 
@@ -70,7 +70,7 @@ struct Transfer {
   int peer;
   int number;  // in the ledger
 };
-using Transfers = boost::container::small_vector<Transfer, 16>;
+using Transfers = boost::container::small_vector<Transfer, 8>;
 
 }  // namespace
 
@@ -97,8 +97,10 @@ Routine sweep(Exchange& exchange, const Tree& tree, const Fold& fold, Prefix pre
   for_each_before(grouping, {tree.first, tree.last}, [&](Run run) {
     from_parent.push_back({tree.parent, ledger.given(run)});
   });
+  // Backwards, because the later subtrees are the larger and more distant ones.
   Transfers to_children;
-  for (const Subtree& child : tree.children) {
+  for (std::size_t i = tree.children.size(); i-- > 0;) {
+    const Subtree& child = tree.children[i];
     for_each_before(grouping, {child.first, child.last}, [&](Run run) {
       to_children.push_back({child.rank, ledger.derived(run)});
     });

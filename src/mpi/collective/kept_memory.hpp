@@ -6,18 +6,18 @@
 
 #include "base/buffer.hpp"
 
-namespace tidelock::mpi::file {
+namespace tidelock::mpi::collective {
 
-class Scratch {
+class KeptMemory {
  public:
-  Scratch() = default;
-  ~Scratch() {
+  KeptMemory() = default;
+  ~KeptMemory() {
     if (buffer_.capacity() == 0 || buffer_.capacity() > kLargestKept) return;
     const std::lock_guard lock(mutex);
     if (spares.size() < kMostKept) spares.push_back(std::move(buffer_));
   }
-  Scratch(const Scratch&) = delete;
-  Scratch& operator=(const Scratch&) = delete;
+  KeptMemory(const KeptMemory&) = delete;
+  KeptMemory& operator=(const KeptMemory&) = delete;
 
   // Its earlier contents are lost.
   MutableBytes take(std::size_t bytes) {
@@ -39,4 +39,4 @@ class Scratch {
   Buffer buffer_;
 };
 
-}  // namespace tidelock::mpi::file
+}  // namespace tidelock::mpi::collective
