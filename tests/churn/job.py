@@ -36,7 +36,8 @@ class Records:
                 found += [json.loads(line) | {"process": entry.name} for line in lines]
         for each in found:
             if "event" in each:
-                each.update(what=each["event"], start=each["time"], end=each["time"])
+                what = "save_event" if each["event"] == "save" else each["event"]  # not a call
+                each.update(what=what, start=each["time"], end=each["time"])
             each["job"] = int(self._folder.name)
         found = sorted((SimpleNamespace(**each) for each in found), key=lambda each: each.end)
         self.all += found
