@@ -57,6 +57,8 @@ An eviction counts only for a silence that had begun by then. Without that, evic
 
 The agent could start a second engine by itself, which would work without `mpiexec`. But the launcher knows each agent by one machine number, in its results, its output accounts and its notes. Having the launcher add the host as `tidelock add` does took one small class. The price is that a job which has lost its `mpiexec` gets no host back by itself.
 
+At first every return took 11 s, and the test, which had only lower bounds, passed. An expelled machine had stopped following its attempts, so they never counted as ended, and it sat out the 10 s that it gives to ranks.
+
 ## What a pod's loss costs
 
 `bench/team_restarts`, 128 teams of 16 spread over 16 stand-ins and one spare, so that one crash strikes all 2,048 ranks. All of it ran on four cores of a busy host, which is eight times as many ranks to a core as the dense job has. Three runs of each, in turn, in seconds:

@@ -134,7 +134,11 @@ std::optional<AttemptState> Machine::state_of_attempt(const LocalWorld& world) {
 
 void Machine::follow_attempts() {
   if (!lead_.has_left && ask_membership(std::mem_fn(&Membership::is_out))) leave_ensemble();
-  if (!ask_membership(std::mem_fn(&Membership::is_running))) return;
+  // An expelled machine leaves once its attempts have ended, and its host may then join again.
+  const auto goes_on = [this](const Membership& all) {
+    return all.is_running() || (has_teams() && all.is_expelled());
+  };
+  if (!ask_membership(goes_on)) return;
   for (const WorldId id : std::exchange(attempts_due_, {})) {
     if (!worlds_.contains(id)) continue;
     LocalWorld& world = worlds_.at(id);
@@ -198,7 +202,7 @@ bool Machine::advance_attempt(LocalWorld& world, const AttemptState& state) {
     if (!state.progress.result.prepared && !state.is_aborted && !has_teams()) return false;
     attempt.stage = kWithRanks;
     host_.world_started(id);
-    if (state.is_aborted) host_.dismiss_world(id);
+    if (state.is_aborted || attempt.is_killed) host_.dismiss_world(id);
   } else if (attempt.stage == kWithRanks) {
     if (!std::ranges::all_of(world.ranks, &LocalRank::ended) || has_unannounced_ends(world))
       return false;

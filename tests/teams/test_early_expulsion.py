@@ -133,6 +133,7 @@ def test_an_expelled_host_joins_again_and_waits_longer_each_time(teams):
         assert state(silent.pid) == "Z"
         assert teams.places(2, attempt + 1)[0].host == silent.host
     assert waits[0] >= 1 and waits[1] >= 4
+    assert waits[0] < 10, "it stayed as a machine does whose ranks still run"
     teams.finish()
 
 

@@ -90,8 +90,8 @@ void give_back(const Seats& seats, std::vector<MachineOffer>& offers) {
 
 // Finds slots for those that have none. Returns all, or nothing.
 std::vector<SlotRun> complete(const Seats& seats, std::vector<MachineOffer>& offers) {
-  const auto lacking =
-      static_cast<std::uint32_t>(std::ranges::count(seats, std::optional<Place>()));
+  const auto lacking = static_cast<std::uint32_t>(
+      std::ranges::count(seats, false, &std::optional<Place>::has_value));
   std::vector<Place> found;
   if (lacking > 0) {
     for_each_place({.slots = take_slots(offers, lacking, true)},
