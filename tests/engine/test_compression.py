@@ -7,6 +7,8 @@ from harness.process import eventually
 from health.faults import thin_link
 
 STRIP_BYTES = 8 * 4000
+# A path that let a whole strip pass in one burst would rightly be measured as fast.
+SLOW = {"rate": "100mbit", "burst": "2k"}
 
 
 def bytes_sent(net, mpi, host):
@@ -27,7 +29,7 @@ def finish(jobs, tmp_path):
 def test_a_slow_link_sends_fewer_bytes_and_resets_lose_none(mpi, network, points, tmp_path):
     net = network(2)
     restored = points.watch("operation_restored")
-    with thin_link(net, 1, rate="100mbit"):
+    with thin_link(net, 1, **SLOW):
         jobs = start(net, mpi, tmp_path)
         restored.wait(count=100)
 
@@ -47,7 +49,7 @@ def test_a_slow_link_sends_fewer_bytes_and_resets_lose_none(mpi, network, points
 def test_noise_crosses_a_slow_link_as_it_is(mpi, network, points, tmp_path):
     net = network(2)
     refused = points.watch("operation_left_plain")
-    with thin_link(net, 1, rate="100mbit"):
+    with thin_link(net, 1, **SLOW):
         jobs = start(net, mpi, tmp_path, "noise=1")
         refused.wait(count=8)
         finish(jobs, tmp_path)

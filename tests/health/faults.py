@@ -17,10 +17,12 @@ def _run(prefix, command):
 
 
 @contextlib.contextmanager
-def thin_link(net, host, rate="5mbit", queue="100ms"):
+def thin_link(net, host, rate="5mbit", queue="100ms", burst="64k"):
     ends = [(net.prefix(host), "eth0"), (net.bridge_prefix(), f"port{host}")]
     for prefix, device in ends:
-        _run(prefix, f"tc qdisc add dev {device} root tbf rate {rate} burst 64k latency {queue}")
+        _run(
+            prefix, f"tc qdisc add dev {device} root tbf rate {rate} burst {burst} latency {queue}"
+        )
     yield
     for prefix, device in ends:
         _run(prefix, f"tc qdisc del dev {device} root")
