@@ -2,7 +2,7 @@
 # The prepare command for lorenz.f90. It brings the newest whole restart files into the attempt's
 # folder, and writes the namelist. Members are numbered, and differ in their forcing.
 set -eu
-cells=20000 last_step=2400 restart_every=200
+cells=40000 last_step=2400 restart_every=200
 
 # A frozen machine may still write to the old folder, so it is the copies that are verified.
 fetch_restart() {
