@@ -187,7 +187,7 @@ class Rules:
         for new in firsts:
             place = (new.job, new.group, new.generation - 1, new.rank)
             for old in self.members.get(place, []):
-                struck = place in evicted or self._was_struck(old)
+                struck = place in evicted or self._was_struck(old) or self._had_sigterm(old, new)
                 check("only a rank that was struck is replaced", struck, old)
                 final = last[old.process]
                 held = final.start < new.end or not self.survived(final)
@@ -208,6 +208,16 @@ class Rules:
 
     def _was_struck(self, rank):
         return self._lost_machine(rank) or any(e.victim == rank.process for e in self.by["kill"])
+
+    def _had_sigterm(self, rank, successor):
+        """The job's signal reaches its machines one after another, and the later ones respawn."""
+        end = self.ends[rank.job]
+        return end.how == "sigterm" and any(
+            death.host == rank.host
+            and "signal 15" in death.cause
+            and end.start <= death.end <= successor.end
+            for death in self.by["rank_failed"]
+        )
 
     def _placement(self, newcomers):
         calls = grouped(self.succeeded("respawn"), *COMM)
