@@ -30,7 +30,7 @@ def run(script, *arguments, folder, previous=None):
 def test_the_plain_model_resumes_from_the_newest_step_whose_tiles_are_all_whole():
     Path("1").mkdir()
     for name in "1800.0", "1800.1", "2000.0", "2000.1", "2200.0", "2400.0", "2400.1":
-        Path(f"1/restart.{name}").write_bytes(bytes(80000 if name == "2400.1" else 160000))
+        Path(f"1/restart.{name}").write_bytes(bytes(80000 if name == "2400.1" else 320000))
     for previous, folder in ("1", "2"), ("2", "3"):
         assert run("plain/prepare.sh", folder=folder, previous=previous).returncode == 0
         assert sorted(os.listdir(folder)) == ["model.nml", "restart.2000.0", "restart.2000.1"]
