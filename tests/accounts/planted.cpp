@@ -119,7 +119,7 @@ CASE(stops_after_a_save) {
   CHECK_MPI(MPIX_State_restore(MPI_COMM_WORLD, name.c_str(), &step));
   for (step = std::max<MPI_Count>(step, 0); step < 30;) {
     work();
-    if (++step != 10) {
+    if (++step != 10 || number("saves", 1) == 0) {
       CHECK_MPI(MPIX_State_offer(MPI_COMM_WORLD, name.c_str(), step));
       continue;
     }

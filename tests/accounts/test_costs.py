@@ -152,3 +152,18 @@ def test_machines_record_their_time_without_their_mpiexec(mpi, tool, go):
     )
     go.touch()
     eventually(lambda: not job.pids())
+
+
+def test_work_that_left_no_save_and_no_witness_gets_only_a_bound(mpi, tool, go):
+    options = ["--team-size", 2, "--spare-machines", 1, *NO_OFFER_IS_SAVED]
+    arguments = "stops_after_a_save", "saves=0", "work=0"
+    job = mpi.start(PLANTED, *arguments, ranks=4, machines=3, options=options)
+    tool("fault", "kill", "--machine", job.wait_for(r"team 1 attempt 1 stops on (\S+)")[1])
+    job.wait_for("team 1 attempt 2 stops")
+    go.touch()
+    job.wait()
+    (event,) = records(job, "restarted")
+    assert event["at_most"] and event["step"] == -1 and "steps_lost" not in event
+    report = tool.json("report", job.events)
+    assert report["useful_share"] == report["shares"]["computing"]
+    assert "up to" in tool("report", job.events).stdout

@@ -43,11 +43,12 @@ def test_the_verdict_notices_a_healthy_rank_that_was_lost(mpi, tmp_path):
 
 
 def test_hosts_that_share_no_folder_print_the_whole_table(mpi, network, tmp_path):
-    net, folder = network(3), tmp_path / "own"
+    net, folder = network(16), tmp_path / "own"
     folder.mkdir()
     command = [STORM / "storm.py", mpi.build, "--results", folder / "results", "--losses", 0]
-    command += ["--machines", 3, "--spare-machines", 0, "--slots", 2, "--save-every", 10]
-    command += ["--model", "--group 3 --steps 30 --tile 16 --members 4", "--seed", 1]
+    command += ["--machines", 16, "--spare-machines", 0, "--slots", 1, "--save-every", 10]
+    command += ["--model", "--group 16 --steps 30 --tile 16 --members 2", "--seed", 1]
+    command += ["--bound", "--warm-up 0.1 --seconds 1"]
     command += ["--key-file", net.key_file, "--hosts", *net.addresses]
     apart = "unshare", "--mount", "sh", "-c", 'mount -t tmpfs own "$0" && exec "$@"', folder
     hosts = [
@@ -56,13 +57,18 @@ def test_hosts_that_share_no_folder_print_the_whole_table(mpi, network, tmp_path
     ]
     first, *others = (host.wait(120).stdout for host in hosts)
     assert "The answers are the same" in first and not any("|" in each for each in others)
-    rows = {title: cells for title, *cells in re.findall(r"^\| (.*?) \| (.*?) \| (.*?) \|", first, re.M)}
+    rows = {
+        title: cells for title, *cells in re.findall(r"^\| (.*?) \| (.*?) \| (.*?) \|", first, re.M)
+    }
     assert all(len(cell.split(", ")) == 3 for cell in rows["Ranks have ended"])
+    assert all(float(cell) > 0 for cell in rows["Run over limit"])
     titles = list(rows)
     shares = titles[titles.index("Computing") : titles.index("Recovering") + 1]
     for run in 0, 1:
         assert sum(float(rows[title][run]) for title in shares) == pytest.approx(100, abs=1)
-    assert rows["Saving"][0] == "0.0" and rows["A typical save: its pause, and until it is safe, s"][1]
+    assert (
+        rows["Saving"][0] == "0.0" and rows["A typical save: its pause, and until it is safe, s"][1]
+    )
 
 
 def test_a_run_that_does_not_end_meets_the_time_limit(mpi, tmp_path):

@@ -107,12 +107,17 @@ void RestartCosts::tell(Attempt& attempt, const Standing& standing, Time now) {
                     : has_save                                     ? restored->taken_at
                                                                    : last.started;
   const Time lost = std::max(last.ended - std::max(from, last.started), 0ns);
-  event["seconds"] = rounded_seconds((restored ? restored->noted_at : standing.since) - last.ended);
+  const Time resumed = restored ? restored->noted_at : standing.since;
+  event["time"] =
+      rounded_seconds(std::chrono::system_clock::now().time_since_epoch() - (now - resumed));
+  event["seconds"] = rounded_seconds(resumed - last.ended);
   event["seconds_lost"] = rounded_seconds(lost);
   if (!restored) return;
   event["step"] = restored->step;
   if (last.standing) {
     event["steps_lost"] = steps_between(restored->step, last.standing->step);
+  } else if (!has_save) {
+    event["at_most"] = true;  // it may have finished any number of tasks
   } else if (now > restored->noted_at) {
     const double pace = static_cast<double>(standing.steps) / to_seconds(now - restored->noted_at);
     event.update({{"steps_lost", std::llround(pace * to_seconds(lost))}, {"estimated", true}});

@@ -35,6 +35,7 @@ std::optional<Event> parse(std::string_view text) try {
               .pause = record.value("pause", 0.0),
               .seconds_lost = record.value("seconds_lost", 0.0),
               .is_estimate = record.value("estimated", false),
+              .is_upper_bound = record.value("at_most", false),
               .spent = record.value("spent", Spent{}),
               .link = record.value("link", LinkUse{}),
               .crews = record.value("crews", std::vector<Crew>{}),

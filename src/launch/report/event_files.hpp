@@ -38,6 +38,7 @@ struct Event {
   double seconds_lost = 0;
   std::optional<std::uint64_t> steps_lost;
   bool is_estimate = false;
+  bool is_upper_bound = false;
   Spent spent;
   LinkUse link;
   std::vector<Crew> crews;

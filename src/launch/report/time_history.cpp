@@ -58,7 +58,8 @@ std::vector<Crew> TimeHistory::crews_of(std::optional<std::size_t> job) const {
 double TimeHistory::computed_in_vain() const {
   const Spent all = spent();
   double lost = 0;
-  for (const Entry& each : restarts) lost += each.event.seconds_lost * each.event.size;
+  for (const auto& [job, restart] : restarts)
+    lost += restart.is_upper_bound ? 0 : restart.seconds_lost * restart.size;
   return lost > 0 ? all.computing * std::min(lost / (all.total() - all.recovering), 1.0) : 0;
 }
 

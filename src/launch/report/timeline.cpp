@@ -374,7 +374,8 @@ std::string draw_panel(const Panel& panel, const Axis& axis, double& y) {
     for (const Bar& bar : panel.rows[i].bars) {
       const double least = bar.is_trouble() ? kSmallestTrouble : bar.style == "save" ? 1.5 : 0.5;
       // A spell leaves most of its machine's shares to be seen.
-      const bool is_band = !panel.rows[i].series.empty() && bar.style == "slow";
+      const bool is_band =
+          !panel.rows[i].series.empty() && (bar.style == "slow" || bar.style == "silent");
       const double thickness = std::max(is_band ? full / 4 : full, least);
       const double x = axis.x_of(bar.start);
       const Box box{x, middle - thickness / 2, std::max(axis.x_of(bar.end) - x, least), thickness};
@@ -416,7 +417,7 @@ std::string group_shares_of(const Report& report) {
   }
   const Axis axis({panel});
   if (axis.empty()) return "";
-  double y = -kRowHeight;
+  double y = kLabelHeight / 2 - kRowHeight;
   const std::string drawn = draw_panel(panel, axis, y);
   return picture("shares", drawn, y);
 }
