@@ -151,6 +151,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 
 | Entry | Subject |
 |---|---|
+| [time-accounts](time-accounts.md) | Counting where a run's time goes, naming who holds it up, and what that costs |
 | [05-baseline](05-baseline.md) | The first commit that did the whole job |
 | [benchmark-fairness](benchmark-fairness.md) | Configuring the other MPIs fairly |
 | [figures-beside-releases](figures-beside-releases.md) | An earlier comparison with them, and which rows were slower than 0.4.0 |
@@ -902,4 +903,5 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | Fortran | [sizeof-in-header](paths/sizeof-in-header.patch) | `MPI_SIZEOF` in `mpif.h` | [bugs/fortran-missing-names](bugs/fortran-missing-names.md) |
 | Window memory | [shared-freed-room](paths/shared-freed-room.patch) | One list of freed room for a machine | [bugs/file_limit_leaders](bugs/file_limit_leaders.md) |
 | Files | [disputed-sharers](paths/disputed-sharers.patch) | Refusing the next holder's change after a shared lock's target is lost | [bugs/unordered_changes](bugs/unordered_changes.md) |
+| Measurements | [counting-switch](paths/counting-switch.patch) | A switch for the counting of time, and a benchmark that uses it | [time-accounts](time-accounts.md) |
 | Network | [one_way_black_hole](paths/one_way_black_hole.txt) | A case that shows its bug only at some rates | [bugs/one_way_black_hole](bugs/one_way_black_hole.md) |
