@@ -77,3 +77,7 @@ The host alone is not enough: if it is lost just then, the job would exit with 0
 | 256 teams | 8 | 0.068 s | 20,100 |
 | 256 ranks, no teams | 8 | 0.039 s | 18,600 |
 | 1,024 teams | 8 | 0.300 s | 10,000 |
+
+## A `SIGTERM` that lost results
+
+Under delays, a job that was stopped just after its first results exited with 75 and left no queue on disk, in 5 runs of 60. Engines counted a window as unwritten only at their next tick, and the launcher ends the job once no engine counts anything. They now count it before the write's answer leaves, and 100 runs of 100 pass.

@@ -3,6 +3,7 @@
 import re
 import shutil
 import signal
+from collections import Counter
 
 import pytest
 
@@ -110,3 +111,15 @@ def test_a_disk_that_hangs_holds_up_no_task(mpi, points, folder, tmp_path, monke
     gate.unlink()
     job.wait()
     assert names(mpi, folder) == set()
+
+
+def test_sigterm_keeps_the_results(cued, run, folder):
+    job = cued(
+        "tasks=9", ranks=2, machines=3, options=teams(1, "--checkpoint-dir", folder, "--grace", 3)
+    )
+    for task in range(5):
+        job.finish(task)
+    await_takes(job, 7)
+    assert not deliver(signal.SIGTERM, [job.pid])
+    assert job.wait(check=False).returncode == 75
+    assert tasks_taken(run("works", "tasks=9").stdout) == Counter([5, 6, 7, 8, LAST])

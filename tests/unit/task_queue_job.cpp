@@ -210,7 +210,7 @@ class Job::Process final : public Host {
     } while (job_.lock_holder_ != nullptr);
     const bool has_kept_lock = run_steps(epoch);
     // Others go on between a survey and the look at its ranks.
-    if (epoch.size() > 1 && epoch[1].stride != 0) yield();
+    if (std::ranges::any_of(epoch, &Operation::stride)) yield();
     return has_kept_lock;
   }
 

@@ -87,8 +87,16 @@ struct MirroredWindows::Parts final : mirror::Host {
   void flush(Turn& callers) {
     locked(callers, [&] {
       flusher = nullptr;
+      // Before any answer leaves, or a SIGTERM that followed it could find nothing to wait for.
+      if (!is_awaited) count_unwritten();
       mirrors.flush();
     });
+  }
+
+  void count_unwritten() {
+    if (disk == nullptr || is_awaited == mirrors.is_unwritten()) return;
+    is_awaited = !is_awaited;
+    disk->awaited += is_awaited ? 1 : -1;
   }
 
   DataPath& data;
@@ -167,9 +175,7 @@ void MirroredWindows::machine_joined(Turn& turn) {
 void MirroredWindows::tick(Turn& turn) {
   parts_->enter(turn, [&] {
     parts_->mirrors.tick();
-    if (parts_->disk == nullptr || parts_->is_awaited == parts_->mirrors.is_unwritten()) return;
-    parts_->is_awaited = !parts_->is_awaited;
-    parts_->disk->awaited += parts_->is_awaited ? 1 : -1;
+    parts_->count_unwritten();
   });
 }
 
