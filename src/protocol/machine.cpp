@@ -198,6 +198,7 @@ Snapshot Machine::snapshot() {
   }
   data_.ranks().describe(turn_, snapshot);
   stores_.describe(turn_, snapshot);
+  mirrors_.describe(turn_, snapshot);
   return snapshot;
 }
 

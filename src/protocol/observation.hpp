@@ -99,6 +99,15 @@ struct CheckpointSnapshot {
   Time disk_age{};
 };
 
+// A mirrored window of which this machine is the host.
+struct MirrorSnapshot {
+  std::string name;
+  bool is_queue = false;
+  std::uint64_t bytes = 0;
+  std::vector<MachineId> machines;  // that hold it, the host first
+  TargetSnapshot lock;              // empty unless it has waiters or open reports
+};
+
 // Totals since the engine started, for its own targets.
 struct Counters {
   std::uint64_t operations = 0;
@@ -114,6 +123,7 @@ struct Snapshot {
   std::vector<TargetSnapshot> targets;
   Counters counters;
   std::vector<CheckpointSnapshot> checkpoints;
+  std::vector<MirrorSnapshot> mirrors;
 };
 
 }  // namespace tidelock::protocol

@@ -43,6 +43,22 @@ CASE(an_exclusive_lock_guards_a_get_and_a_put) {
   CHECK_EQ(window.value(1), 100 * ranks);
 }
 
+CASE(threads_open_it_together) {
+  constexpr int kThreads = 4;
+  std::vector<std::thread> threads(kThreads);
+  for (std::thread& thread : threads) {
+    thread = std::thread([] {
+      for (int i = 0; i < 20; ++i) {
+        Mirror window(std::to_string(i % 5));
+        CHECK_MPI(window.epoch(0, [&] { window.put(0, 1, window.read(0, 1) + 1); }));
+      }
+    });
+  }
+  for (std::thread& thread : threads) thread.join();
+  barrier();
+  CHECK_EQ(Mirror("4").value(1), 4 * kThreads * ranks);
+}
+
 CASE(it_takes_every_passive_target_call) {
   Mirror window("of rank " + std::to_string(me));
   MPI_Datatype column = MPI_DATATYPE_NULL;

@@ -274,3 +274,22 @@ CASE(other_windows_still_wait_out_a_pause) {
     wake(holder, "pause");
   }
 }
+
+CASE(an_idle_holder_loses_its_lock_at_the_hold_limit) {
+  Mirror window;
+  if (me == holder) {
+    window.hold(0);
+    CHECK_MPI(window.put(0, 2, 7));
+    cue("held");
+    await("taken over");
+    CHECK_CLASS(window.unlock(0), MPIX_ERR_LOCK_LOST);
+  } else if (me == next) {
+    await("held");
+    const std::vector<Report> reports = take_over(window);
+    CHECK_EQ(reports.size(), 1);
+    CHECK_EQ(reports[0].cause, MPIX_RECLAIM_HELD_TOO_LONG);
+    CHECK_RANGES(reports[0].ranges, {2 * kCell, kCell});
+    CHECK_MPI(window.unlock(0));
+    cue("taken over");
+  }
+}

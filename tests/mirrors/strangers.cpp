@@ -62,6 +62,14 @@ CASE(count_until_told) {
   }
 }
 
+// Prints the number that it has drawn.
+CASE(draw_once) {
+  Mirror window;
+  Cell drawn = -1;
+  CHECK_MPI(window.epoch(0, [&] { window.draw(0, &drawn); }));
+  printf("drew %ld\n", drawn);
+}
+
 // Rank 2 is frozen while the others save a write and then crash.
 CASE(a_copy_that_was_left_behind_is_not_served) {
   Mirror window;

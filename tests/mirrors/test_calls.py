@@ -35,6 +35,10 @@ def test_argument(case, rule):
     case(rule)
 
 
+def test_threads(case):
+    case("threads_open_it_together", threads=1)
+
+
 def test_fortran(mpi):
     mpi.run("fortran/mirrored", ranks=3, machines=3)
 

@@ -51,3 +51,7 @@ def test_a_side_without_a_majority_saves_nothing(case):
 
 def test_other_windows_still_wait_out_a_pause(case):
     case("other_windows_still_wait_out_a_pause", errors="comm")
+
+
+def test_an_idle_holder_loses_its_lock_at_the_hold_limit(case):
+    case("an_idle_holder_loses_its_lock_at_the_hold_limit", options=["--hold-limit", 5])

@@ -67,6 +67,9 @@ def test_a_holder_from_another_team_loses_its_lock(strangers, number, cause):
     strangers.start("a_stranger_loses_its_lock", f"cause={cause}", ranks=2, machines=2)
     job = strangers.job
     holder = int(strangers.until(lambda: re.search(r"process (\d+) holds", job.output))[1])
+    (window,) = json.loads(strangers.tool("status", "--json"))["mirrored_windows"]
+    assert (window["name"], window["bytes"], sorted(window["machines"])) == ("shared", 4096, [0, 1])
+    assert re.search(r'"shared": 4096 bytes on \S+, \S+\n', strangers.tool("status"))
     struck = time.monotonic()
     assert not deliver(number, [holder])
     (strangers.home / "struck").touch()
@@ -119,3 +122,50 @@ def test_a_copy_that_was_left_behind_is_not_served(mpi, tmp_path):
     job.wake("freeze", 2)
     (tmp_path / "woken").touch()
     assert "rank 2 passed" in job.wait(60)
+
+
+def test_a_program_without_mpiexec_has_one(mpi):
+    assert "drew 0" in mpi.spawn(mpi.program("mirrors/strangers"), "draw_once").wait().stdout
+
+
+def test_members_of_an_ensemble_share_one(mpi, tmp_path):
+    options = "--state runs --members 4 -n 1 --machines 3 --slots 1 --".split()
+    command = [mpi.build / "bin/tidelock", "ensemble", *options, mpi.program("mirrors/strangers")]
+    mpi.spawn(*command, "draw_once", cwd=tmp_path).wait()
+    printed = "".join(path.read_text() for path in tmp_path.rglob("stdout"))
+    assert sorted(re.findall(r"drew (\d+)", printed)) == ["0", "1", "2", "3"]
+
+
+def test_the_last_image_outlives_a_host_that_crashes_while_it_writes(mpi, strangers, tmp_path):
+    gate = tmp_path / "stuck"
+    strangers.env |= {
+        "LD_PRELOAD": str(mpi.program("preload/libstuck_sync.so")),
+        "STUCK_WHILE": str(gate),
+        "ASAN_OPTIONS": "verify_asan_link_order=0",
+    }
+    folder = ["--checkpoint-dir", tmp_path / "folder"]
+    strangers.start(
+        "count_until_told", ranks=1, machines=4, options=[*folder, "--spare-machines", 3]
+    )
+    strangers.await_counting(0)
+    host = strangers.await_holders()[0]
+    gate.touch()
+    (tmp_path / "stop").touch()
+    strangers.until(lambda: "rank 0 passed" in strangers.job.output and gate.stat().st_size > 0)
+    strangers.tool("fault", "kill", "--machine", host)
+    strangers.until(lambda: strangers.events("checkpoint_at_risk"))
+    gate.unlink()
+    strangers.job.wait()
+    later = mpi.run("mirrors/strangers", "draw_once", ranks=1, options=folder)
+    assert f"drew {(tmp_path / 'count0').read_text()}\n" in later.stdout
+
+
+def test_a_job_whose_last_image_cannot_be_written_fails(strangers, tmp_path):
+    strangers.start("count_until_told", ranks=1, options=["--checkpoint-dir", tmp_path / "folder"])
+    strangers.await_counting(0)
+    (owner,) = tmp_path.glob("folder/job-*")
+    owner.unlink()
+    (tmp_path / "stop").touch()
+    result = strangers.job.wait(check=False)
+    assert result.returncode == 1
+    assert 'mirrored window "shared": not written to disk' in result.stderr

@@ -45,6 +45,16 @@ Json describe(const protocol::TargetSnapshot& target) {
           {"reports", reports}};
 }
 
+Json describe(const protocol::MirrorSnapshot& window) {
+  Json entry = describe(window.lock);
+  entry.erase("window"), entry.erase("target");
+  entry.update({{"name", window.name},
+                {"is_queue", window.is_queue},
+                {"bytes", window.bytes},
+                {"machines", window.machines}});
+  return entry;
+}
+
 }  // namespace
 
 AdminDesk::AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine,
@@ -217,6 +227,8 @@ Json AdminDesk::describe_machine() const {
   const protocol::Snapshot snapshot = engine_.snapshot();
   Json locks = Json::array();
   for (const protocol::TargetSnapshot& target : snapshot.targets) locks.push_back(describe(target));
+  Json mirrors = Json::array();
+  for (const protocol::MirrorSnapshot& each : snapshot.mirrors) mirrors.push_back(describe(each));
   Json checkpoints = Json::array();
   for (const protocol::CheckpointSnapshot& each : snapshot.checkpoints)
     checkpoints.push_back(describe_checkpoint(each));
@@ -228,6 +240,7 @@ Json AdminDesk::describe_machine() const {
           {"books", books},
           {"locks", locks},
           {"checkpoints", checkpoints},
+          {"mirrored_windows", mirrors},
           {"totals",
            {{"operations", counters.operations},
             {"bytes", counters.bytes},

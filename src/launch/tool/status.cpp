@@ -82,6 +82,7 @@ void add_answers(Json& status, RankStates& states, Json& machine,
     if (state == "unknown") state = "ended";
   }
   for (const Json& checkpoint : last.at("checkpoints")) status["checkpoints"].push_back(checkpoint);
+  for (const Json& each : last.at("mirrored_windows")) status["mirrored_windows"].push_back(each);
   for (Json lock : last.at("locks")) {
     lock["host"] = machine.at("name");
     status["locks"].push_back(std::move(lock));
@@ -106,6 +107,7 @@ Json gather_status(const Contact& contact, Time interval) {
               {"rank_states", Json::array()},
               {"locks", Json::array()},
               {"checkpoints", Json::array()},
+              {"mirrored_windows", Json::array()},
               {"totals", Json::object()},
               {"per_second", Json::object()}};
 

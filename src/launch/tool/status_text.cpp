@@ -77,6 +77,26 @@ std::string checkpoint_lines(const Json& checkpoints) {
   return lines;
 }
 
+std::string mirror_lines(const Json& status) {
+  const Json& windows = status.at("mirrored_windows");
+  std::string lines = windows.empty() ? "" : "Mirrored windows and queues:\n";
+  for (const Json& each : windows) {
+    Strings hosts;
+    for (const MachineId id : each.at("machines")) {
+      if (id < status.at("machines").size()) hosts.push_back(status["machines"][id].at("name"));
+    }
+    lines += formatted("  {}: {} on {}\n", printable(to_text(each.at("name"))),
+                       counted(each.at("bytes"), "byte"), fmt::join(hosts, ", "));
+    if (!each.at("waiters").empty()) {
+      lines += formatted("    held by {}\n    awaited by {}\n", list_users(each.at("holders")),
+                         list_users(each.at("waiters")));
+    }
+    if (const std::size_t reports = each.at("reports").size(); reports > 0)
+      lines += formatted("    {}\n", counted(reports, "open report"));
+  }
+  return lines;
+}
+
 }  // namespace
 
 std::string status_as_text(const Json& status) {
@@ -117,7 +137,8 @@ std::string status_as_text(const Json& status) {
       status.at("seconds").get<double>(), text(status.at("seen_by")), time_headlines(status),
       time_lines(status), machine_lines(status.at("machines")),
       lost.empty() ? "none" : "those of " + list_ranks(lost), rank_summary(status),
-      section(contended), section(reports), checkpoint_lines(status.at("checkpoints")),
+      section(contended), section(reports),
+      checkpoint_lines(status.at("checkpoints")) + mirror_lines(status),
       rates.value("operations", 0.0), rates.value("epochs", 0.0), rates.value("bytes", 0.0) / 1e6,
       rates.value("messages", 0.0), rates.value("message_bytes", 0.0) / 1e6,
       rates.value("collectives", 0.0), counted(totals.value("operations", 0UL), "operation"),

@@ -179,6 +179,10 @@ void MirroredWindows::tick(Turn& turn) {
   });
 }
 
+void MirroredWindows::describe(Turn& turn, Snapshot& snapshot) {
+  parts_->enter(turn, [&] { parts_->mirrors.describe(snapshot); });
+}
+
 bool MirroredWindows::is_drained(Turn& turn) {
   bool is_drained = false;
   parts_->enter(turn, [&] { is_drained = parts_->mirrors.is_drained(); });

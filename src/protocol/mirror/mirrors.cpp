@@ -122,6 +122,17 @@ bool Mirrors::is_unwritten() const {
   });
 }
 
+void Mirrors::describe(Snapshot& snapshot) const {
+  for (const Id id : in_use_) {
+    const Window& window = windows_[id];
+    if (!window.copy || !window.copy->sequencer || is_out_) continue;
+    const Placement& now = window.placement;
+    WindowState& state = window.copy->state;
+    snapshot.mirrors.push_back({now.name, now.use == number_of(wire::MirrorUse::kQueue),
+                                state.bytes().size(), now.holders, state.describe_lock()});
+  }
+}
+
 void Mirrors::for_each_copy(wire::MirrorUse use,
                             const std::function<void(const Placement&, Bytes)>& visit) const {
   for (const Id id : in_use_) {

@@ -34,6 +34,7 @@ class Mirrors final : Post {
   void flush();
   bool needs_flush() const { return !due_.empty() || is_review_due_ || have_wishes_changed_; }
 
+  void describe(Snapshot& snapshot) const;
   void for_each_copy(wire::MirrorUse use,
                      const std::function<void(const Placement&, Bytes)>& visit) const;
   // No copy here is needed any more, or none can be moved.

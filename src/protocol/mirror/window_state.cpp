@@ -148,6 +148,12 @@ void WindowState::lock_event(const LockEvent& event) {
   if (listener != nullptr) listener->lock_event(event);
 }
 
+TargetSnapshot WindowState::describe_lock() {
+  Snapshot snapshot;
+  server_->describe(snapshot);
+  return snapshot.targets.empty() ? TargetSnapshot{} : std::move(snapshot.targets.front());
+}
+
 void WindowState::start_server() {
   std::function<void(std::span<const Run>)> before_write;
   if (storage_.has_folder) before_write = std::bind_front(&WindowState::keep_old_bytes, this);

@@ -89,6 +89,7 @@ class WindowState final : public Replica::State, Server::Host {
   const std::map<MachineId, Session>& sessions() const { return sessions_; }
   const std::map<Rank, User>& users() const { return users_; }
 
+  TargetSnapshot describe_lock();
   bool awaits_image() const { return storage_.awaits_image; }
   std::uint64_t changes() const { return changes_; }
   bool is_unwritten() const { return storage_.has_folder && changes_ != changes_written_; }
