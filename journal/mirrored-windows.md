@@ -57,6 +57,21 @@ That will not hold where cores are idle and round trips count, and it has not be
   `Absence` therefore counts the copy as lost in both cases, which costs a window that was in fact whole in the second. A name that only the dead knew is still forgotten. Keeping it would mean that no last survivor could ever open a new one.
 - **Every window was copied at once after a loss,** under one mutex that the control thread needs. A hundred of 64 MiB would have silenced the host. I found that by reading, and `Budget` paces snapshots and images.
 
+## What the simulator shows
+
+`--mirrors` ran on 3,000 seeds of `worlds` and `joins`, and 10 of `storm`, after those fixes. No history was wrong. One seed, `joins --mirrors --seed 6332`, fails a check of membership: a machine has not noticed a silence after 3.8 s, just as a one-way cut to a third has healed. I have not found out why.
+
+To see that the checker can fail, I broke the protocol in four ways:
+
+| Break | Found |
+|---|---|
+| Answers leave before their commit | In 14 of 150 seeds, such as by a draw below one that was saved |
+| Requests that are sent again are applied again | By the origin's own invariant |
+| A commit waits for only one of the other holders | The run fails |
+| Requests are not sent again after a takeover | Only by `storm` on 8 machines. Amid random faults, a job seldom stays calm for long enough to call a wait a hang |
+
+Its users have no news from outside MPI and no folder. So the echo has no test on a mirrored window, and images are tested only on running jobs.
+
 ## The image on disk
 
 Saving the image as a checkpoint would have given its listing and syncs for nothing. But a former host's late save would have replaced a later one, unless the registrar learned to compare them, and each window would have had two more copies in memory.

@@ -174,6 +174,7 @@ CASE(bad_arguments_change_nothing) {
   CHECK_CLASS(MPI_Win_attach(window.win, &count, 8), MPI_ERR_RMA_FLAVOR);
   CHECK_CLASS(MPIX_Win_revoke(window.win), MPI_ERR_RMA_FLAVOR);
   CHECK_CLASS(MPIX_Win_await(window.win, &count), MPI_ERR_RMA_FLAVOR);
+  CHECK_CLASS(MPIX_Win_await_origins(window.win, 0, nullptr, &count), MPI_ERR_RMA_FLAVOR);
   CHECK_CLASS(MPIX_Win_checkpoint(window.win, "save", 1), MPI_ERR_RMA_FLAVOR);
   CHECK_CLASS(MPIX_Win_restore(window.win, "save", &count), MPI_ERR_RMA_FLAVOR);
   CHECK_EQ(window.value(0), 0);

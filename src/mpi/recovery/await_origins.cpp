@@ -61,6 +61,7 @@ namespace tidelock::api {
 using namespace mpi;
 
 void Win_await_origins(MPI_Win win, int count, const int* origins, MPI_Count* events) {
+  rma::windows.get(win).refuse_if_mirrored();
   const CommPtr comm = rma::windows.get(win).comm;
   const std::vector<Rank> ranks = rma::job_ranks(*comm->group, count, origins);
   const auto bit_of = std::bind_front(wire::bit_of_origin, comm->context);
