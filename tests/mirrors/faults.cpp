@@ -186,6 +186,19 @@ CASE(the_largest_window_is_served_by_its_last_copy) {
   await("read");
 }
 
+// Some of these names have the silent machine as a first holder, or as the registrar of
+// checkpoints.
+CASE(a_silent_machine_holds_up_no_open_or_drop) {
+  if (me != 0) return void(await("woken"));
+  const double struck = inject(1, "freeze");
+  for (int i = 0; i < 20; ++i) {
+    CHECK_MPI(Mirror(std::to_string(i)).write_epoch(0, 1, 5));
+    CHECK_MPI(MPIX_Checkpoint_drop(std::to_string(i).c_str()));
+  }
+  CHECK_WITHIN(bound_of("freeze"), struck);
+  wake(1, "freeze");
+}
+
 // More than the machine copies at one time.
 CASE(many_windows_outlive_two_machines) {
   constexpr int kWindows = 300;

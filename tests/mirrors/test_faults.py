@@ -55,3 +55,7 @@ def test_other_windows_still_wait_out_a_pause(case):
 
 def test_an_idle_holder_loses_its_lock_at_the_hold_limit(case):
     case("an_idle_holder_loses_its_lock_at_the_hold_limit", options=["--hold-limit", 5])
+
+
+def test_a_silent_machine_holds_up_no_open_or_drop(case):
+    case("a_silent_machine_holds_up_no_open_or_drop")

@@ -1,6 +1,7 @@
 #include "mpi/checkpoint/names.hpp"
 
 #include "mpi/memory/heap.hpp"
+#include "mpi/port/bulletin.hpp"
 #include "mpi/port/waiting.hpp"
 #include "mpi/port/worlds.hpp"
 #include "mpi/rma/mirrored.hpp"
@@ -16,6 +17,7 @@ bool is_window(const Name& name) {
          MirrorCall(MirrorCall::Task::kPeek, name.text()).await() == MirrorCall::Outcome::kDone;
 }
 
+// A silent machine can hold the answer up until it is expelled, and no window may wait that long.
 bool is_checkpoint(std::string_view name, const std::function<bool()>& is_moot) {
   if (port::is_in_ensemble()) return false;
   await_results_of_saves(Name::of(name));
@@ -26,7 +28,7 @@ bool is_checkpoint(std::string_view name, const std::function<bool()>& is_moot) 
   std::optional<Outcome> outcome;
   const auto is_over = [&] {
     outcome = read.test(comm_of(MPI_COMM_SELF));
-    return outcome != Outcome::kNone || is_moot();
+    return outcome != Outcome::kNone || is_moot() || port::any_silent();
   };
   port::wait_until(is_over, port::undescribed);
   return outcome == Outcome::kDone;
@@ -42,7 +44,7 @@ void refuse_name_of_window(const Name& name) {
 }
 
 void drop(const Name& name) {
-  check(run_alone({.task = Task::kDrop, .name = name}).outcome, name);
+  if (!is_window(name)) check(run_alone({.task = Task::kDrop, .name = name}).outcome, name);
   const MirrorCall of_window(MirrorCall::Task::kDrop, name.text());
   if (of_window.await() != MirrorCall::Outcome::kMissing) of_window.check();
 }

@@ -94,6 +94,8 @@ bool silent(Rank rank) {
   return !silent_machines.empty() && silent_machines.contains(machine_of(rank));
 }
 
+bool any_silent() { return !silent_machines.empty(); }
+
 bool may_have_been_silent_since(Time when) {
   const auto is_recent = [&](const auto& heard) { return heard.second >= when; };
   if (std::ranges::none_of(silence_heard_at, is_recent)) return false;

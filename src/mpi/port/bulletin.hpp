@@ -25,6 +25,7 @@ void note_caught_up(std::uint64_t topic);
 bool paused(Rank rank);
 // The rank's machine does not answer, whether or not calls to it fail yet.
 bool silent(Rank rank);
+bool any_silent();  // of the job's machines
 // Whether this machine has been frozen since then, or another that still lives has been silent, as
 // all are to one that is cut off.
 bool may_have_been_silent_since(Time when);
