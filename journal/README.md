@@ -77,6 +77,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [directory](directory.md) | A directory of machines, ranks and worlds that can grow |
 | [new-ranks-in-engines](new-ranks-in-engines.md) | Choosing slots, using them again, and the status of a job with several worlds |
 | [attempts-as-worlds](attempts-as-worlds.md) | Where an ensemble's scheduler runs, how an attempt gets its cause, and what a slot's turn-around costs |
+| [teams](teams.md) | Crash-only restarts on the ensemble's scheduler, moves, early expulsion and joining again |
 | [news](news.md) | Telling only those who take part, and dropping what all have heard |
 | [joining](joining.md) | Machines that join and retire, and why the small quorums stay safe |
 

@@ -126,7 +126,7 @@ def test_status_and_events_name_teams_and_attempts(teams):
     states = json.loads(teams.tool("status", "--json"))["rank_states"]
     assert [(each["team"], each["attempt"]) for each in states] == [(0, 1), (0, 1), (1, 2), (1, 2)]
     result = teams.finish()
-    assert f"team 1 was ended because rank 1 on {host} was killed by signal 9" in result.stderr
+    assert f"team 1 was ended because its rank 1 on {host} was killed by signal 9" in result.stderr
     assert f"team 1 started again on {host}" in result.stderr
     starts = sorted((each["team"], each["attempt"]) for each in teams.events("team_started"))
     assert starts == [(0, 1), (1, 1), (1, 2)]

@@ -104,6 +104,23 @@ def test_sigterm_to_one_hosts_own_mpiexec_drains_it(teams, network):
     shares[2].wait()
 
 
+def test_a_job_ends_with_its_saves_on_disk_once_every_host_has_had_sigterm(teams, network):
+    net = network(3)
+    options = f"-n 3 --team-size 1 --checkpoint-dir saves {NO_SAVES}"
+    shares = [
+        teams.start_share(net, host, options, teams.program, "offers=1") for host in net.hosts
+    ]
+    for team in net.hosts:
+        teams.order("go on", team)
+    began = time.monotonic()
+    deliver(signal.SIGTERM, [share.pid for share in shares])
+    for share in shares:
+        assert share.wait(check=False).returncode != 0
+    assert time.monotonic() - began < 20, "it sat out the time that ranks have to save"
+    listed = teams.tool("checkpoints", teams.home / "saves")
+    assert all(f"team {team}" in listed for team in net.hosts)
+
+
 def test_teams_save_and_leave_a_slow_machine(teams):
     start(teams, SPREAD, 4)
     group, deadline = teams.places(2)[1].group, time.monotonic() + 120

@@ -107,7 +107,11 @@ std::string team_line(const Group& group) {
   if (group.event == "team_waiting")
     return formatted("{} {} for free slots; tidelock add brings more", who,
                      many ? "wait" : "waits");
-  return formatted("{} {} ended because {}", who, many ? "were" : "was", group.reason);
+  return formatted("{} {} ended because {}{}", who, many ? "were" : "was",
+                   !group.reason.starts_with("rank ") ? ""
+                   : many                             ? "their "
+                                                      : "its ",
+                   group.reason);
 }
 
 std::string duration(double seconds) {
@@ -185,6 +189,9 @@ Strings narrate(const std::vector<Json>& records) {
     if (group.count == 0) group.time = record.at("time");
     add(group, record);
   }
+  // Another machine tells of a team's start than of the end before it, and may be quicker.
+  std::ranges::stable_partition(groups,
+                                [](const Group& group) { return group.event != "team_started"; });
   Strings lines;
   for (const Group& group : groups) {
     const auto time = static_cast<std::time_t>(group.time);

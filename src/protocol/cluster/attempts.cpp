@@ -135,6 +135,14 @@ void LaterWorlds::stop_teams() {
   changed_.insert(kFirstWorld);
 }
 
+// A scheduler that ends a job may signal each host by itself.
+void LaterWorlds::close_slots(MachineId machine) {
+  closed_.insert(machine);
+  MachineSet open = ~roster_.final();
+  for (const MachineId closed : closed_) open.reset(closed);
+  if (open.none() && directory_.start().has_teams()) stop_teams();
+}
+
 bool LaterWorlds::takes_no_attempts(MachineId id) const {
   return is_parted(roster_.state(id)) || closed_.contains(id) || gossip_.health().of(id).draining;
 }

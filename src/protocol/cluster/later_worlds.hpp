@@ -57,7 +57,7 @@ class LaterWorlds {
   void machine_changed();
   void rank_failed(const RankEnd& end);  // of any world
   void rank_left(Rank rank);
-  void close_slots(MachineId machine) { closed_.insert(machine); }
+  void close_slots(MachineId machine);
   void hear(WorldId id, const WorldReport& report);
 
   void tick(Time now);
