@@ -48,8 +48,7 @@ Result combine_at_captain(Crew& crew, int step, Result result) {
     std::vector<Letter> letters(1);
     letters[0].resize(kResultDoubles);
     std::memcpy(letters[0].payload(), &result, sizeof result);
-    const std::span<const int> to(&captain, 1);
-    Crew::Mail(crew, to, step, {&letters, 1}, 0, 1).confirm();
+    crew.send({&captain, 1}, step, {&letters, 1}, 0, 1);
     return result;
   }
   std::vector<int> others = crew.seats();
@@ -95,20 +94,17 @@ Outcome compute_member(const Options& options, double start_date, const Coast& c
     for (int first = 0; first < fields; first += options.strips_per_epoch) {
       const int count = std::min(options.strips_per_epoch, fields - first);
       const double started = now();
-      Crew::Mail mail(crew, neighbours.seats, step, strips, first, first + count);
-      if (first + count == fields) {  // the answers come meanwhile
-        crew.receive(neighbours.seats, step, fields,
-                     [&](std::size_t n, int field, const double* strip) {
-                       tile.fill_halo(neighbours.sides[n], field, strip);
-                     });
-        tile.advance(step);
-      }
-      mail.confirm();
+      crew.send(neighbours.seats, step, strips, first, first + count);
       for (std::size_t n = 0; n < neighbours.seats.size(); ++n) {
         logbook.count_epoch(crew.rank_at(neighbours.seats[n]),
                             std::span(strips[n]).subspan(first, count), started);
       }
     }
+    crew.receive(neighbours.seats, step, fields,
+                 [&](std::size_t n, int field, const double* strip) {
+                   tile.fill_halo(neighbours.sides[n], field, strip);
+                 });
+    tile.advance(step);
     logbook.mark(true);
     progress.note(step + 1, coast.steps, start_date + now());
     team.after(step + 1, tile, progress);

@@ -191,43 +191,25 @@ bool Crew::has_majority() const {
   return lead > 0;
 }
 
-Crew::Mail::Mail(Crew& crew, std::span<const int> seats, int step,
-                 std::span<std::vector<Letter>> letters, int first, int end)
-    : crew_(crew), seats_(seats), step_(step), letters_(letters), first_(first), end_(end) {
-  const Letter::Stamp stamp{crew.order_.word(), step, crew.meeting_};
+void Crew::send(std::span<const int> seats, int step, std::span<std::vector<Letter>> letters,
+                int first, int end) {
+  const Letter::Stamp stamp{order_.word(), step, meeting_};
+  const auto put_letters = [&](int n) {
+    for (int index = first; index < end; ++index) {
+      Letter& letter = letters[n][index];
+      std::memcpy(letter.words.data(), &stamp, sizeof stamp);
+      window_.put(letter.words.data(), letter.bytes(), slot(seat_, step, index));
+    }
+    faults::at(faults::kHaloLock);
+  };
   std::vector<int> targets;
-  for (std::size_t n = 0; n < seats.size(); ++n) {
-    targets.push_back(crew.ranks_[seats[n]]);
-    for (int index = first; index < end; ++index)
-      std::memcpy(letters[n][index].words.data(), &stamp, sizeof stamp);
-  }
-  crew.window_.begin_epochs(targets, [this](int n) { put(n); });
-  crew.mail_ = this;
-}
-
-Crew::Mail::~Mail() {
-  crew_.window_.forget_epochs();
-  crew_.mail_ = nullptr;
-}
-
-void Crew::Mail::put(int n) {
-  for (int index = first_; index < end_; ++index) {
-    const Letter& letter = letters_[n][index];
-    crew_.window_.put(letter.words.data(), letter.bytes(), crew_.slot(crew_.seat_, step_, index));
-  }
-  faults::at(faults::kHaloLock);
-}
-
-void Crew::Mail::confirm() {
-  Window& window = crew_.window_;
-  window.await({}, 0);  // one sleep for all the answers
-  for (const int n : window.end_epochs([this](int n) { put(n); })) {
-    while (!window.epoch(crew_.ranks_[seats_[n]], [&] { put(n); }))
-      crew_.await([&] { return crew_.is_live(seats_[n]); });
+  for (const int seat : seats) targets.push_back(ranks_[seat]);
+  for (const int n : window_.epochs(targets, put_letters)) {
+    while (!window_.epoch(targets[n], [&] { put_letters(n); }))
+      await([&] { return is_live(seats[n]); });
   }
 }
 
-// A sender may be waiting for this rank's letters in turn, so those that failed go again first.
 void Crew::await_letters(std::span<const int> senders, int step, int count) {
   std::vector<int> late;
   const auto are_all_here = [&] {
@@ -239,7 +221,6 @@ void Crew::await_letters(std::span<const int> senders, int step, int count) {
   };
   do {
     listen();
-    if (mail_ != nullptr && window_.has_begun_epoch_failed()) mail_->confirm();
     if (!are_all_here()) window_.await(late, options_.nap_us);
   } while (!are_all_here());
 }

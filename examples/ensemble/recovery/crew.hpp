@@ -71,30 +71,9 @@ class Crew {
   // For the others.
   [[noreturn]] void await_order();
 
-  // Letters on their way: each seat's, from number `first` up to `end`, in one epoch on its window.
-  // A crew has one such object at a time, and the seats and letters must outlast it.
-  class Mail {
-   public:
-    Mail(Crew& crew, std::span<const int> seats, int step, std::span<std::vector<Letter>> letters,
-         int first, int end);
-    ~Mail();
-    Mail(const Mail&) = delete;
-    Mail& operator=(const Mail&) = delete;
-
-    // Waits until all have been saved, and sends again those that were not.
-    void confirm();
-
-   private:
-    void put(int n);
-
-    Crew& crew_;
-    std::span<const int> seats_;
-    int step_;
-    std::span<std::vector<Letter>> letters_;
-    int first_;
-    int end_;
-  };
-
+  // Puts each seat's letters, from number `first` up to `end`, into its window in one epoch.
+  void send(std::span<const int> seats, int step, std::span<std::vector<Letter>> letters, int first,
+            int end);
   // Waits for `count` letters from each of `senders`. `read` gets (sender's index, letter,
   // payload).
   template <class Read>
@@ -134,7 +113,6 @@ class Crew {
   std::vector<std::int64_t> told_;  // by seat, the largest order that it is known to have
   std::optional<int> lasting_captain_;
   std::function<void()> look_;
-  Mail* mail_ = nullptr;
   int meeting_ = kNoMeeting;
 };
 

@@ -6,7 +6,6 @@
 #include <chrono>
 #include <cstring>
 #include <thread>
-#include <utility>
 
 #include "faults.hpp"
 #include "report/events.hpp"
@@ -109,35 +108,6 @@ int Window::attempt(int target, const Body& body, int (*unlock)(int, MPI_Win)) {
   return checked(unlock(target_, win_));
 }
 
-bool Window::epoch(int target, const Body& body) {
-  if (std::ranges::count(begun_, target, &Begun::target) > 0) collect_unlocks();
-  return mend(target, attempt(target, body), body);
-}
-
-void Window::collect_unlocks() {
-  const Stopwatch watch(longest.epoch);
-  for (Begun& each : begun_) {
-    if (std::exchange(each.is_open, false))
-      each.error = checked(MPI_Win_unlock(index_of(each.target), win_));
-  }
-}
-
-std::vector<int> Window::end_epochs(const std::function<void(int)>& body) {
-  collect_unlocks();
-  std::vector<int> failed;
-  for (int i = 0; i < std::ssize(begun_); ++i) {
-    const Begun& each = begun_[i];
-    if (each.error && !mend(each.target, each.error, [&] { body(i); })) failed.push_back(i);
-  }
-  begun_.clear();
-  return failed;
-}
-
-void Window::forget_epochs() {
-  collect_unlocks();
-  begun_.clear();
-}
-
 void Window::put(const void* data, std::size_t bytes, std::size_t offset) {
   const auto count = static_cast<int>(bytes);
   checked(MPI_Put(data, count, MPI_BYTE, target_, MPI_Aint(offset), count, MPI_BYTE, win_));
@@ -154,24 +124,25 @@ void Window::clear(std::size_t offset, std::size_t bytes) {
 
 #ifdef TIDELOCK
 
-void Window::begin_epochs(std::span<const int> targets, const std::function<void(int)>& body) {
+std::vector<int> Window::epochs(std::span<const int> targets,
+                                const std::function<void(int)>& body) {
   const auto begin_unlock = [](int target, MPI_Win win) {
     checked(MPIX_Win_unlock_begin(target, win));
     return int{MPI_SUCCESS};  // the unlock has the result
   };
+  const Stopwatch watch(longest.epoch);
+  std::vector<int> errors;
+  for (int i = 0; i < std::ssize(targets); ++i)
+    errors.push_back(attempt(targets[i], std::bind_front(body, i), begin_unlock));
+  await({}, 0);  // one sleep for all the answers
   for (int i = 0; i < std::ssize(targets); ++i) {
-    const int error = attempt(
-        targets[i], [&] { body(i); }, begin_unlock);
-    begun_.push_back({targets[i], error, error == MPI_SUCCESS});
+    if (!errors[i]) errors[i] = checked(MPI_Win_unlock(index_of(targets[i]), win_));
   }
-}
-
-bool Window::has_begun_epoch_failed() const {
-  return std::ranges::any_of(begun_, [&](const Begun& each) {
-    int error = each.error;
-    if (each.is_open) checked(MPIX_Win_target_error(win_, index_of(each.target), &error));
-    return error != MPI_SUCCESS;
-  });
+  std::vector<int> failed;
+  for (int i = 0; i < std::ssize(targets); ++i) {
+    if (errors[i] && !mend(targets[i], errors[i], std::bind_front(body, i))) failed.push_back(i);
+  }
+  return failed;
 }
 
 // A lost lock leaves a report too, so both errors call for a repair.
@@ -229,17 +200,15 @@ void Window::await(std::span<const int> origins, int) {
 #else
 
 // A rank that held two locks could deadlock, so each epoch ends before the next begins.
-void Window::begin_epochs(std::span<const int> targets, const std::function<void(int)>& body) {
+std::vector<int> Window::epochs(std::span<const int> targets,
+                                const std::function<void(int)>& body) {
   for (int i = 0; i < std::ssize(targets); ++i) epoch(targets[i], std::bind_front(body, i));
-}
-
-bool Window::has_begun_epoch_failed() const { return false; }
-
-void Window::await(std::span<const int> origins, int nap_us) {
-  if (!origins.empty()) await(nap_us);
+  return {};
 }
 
 bool Window::mend(int, int, const Body&) { return true; }
+
+void Window::await(std::span<const int>, int nap_us) { await(nap_us); }
 
 // Another MPI can only poll. The probe lets one without a progress engine serve this rank's window.
 void Window::await(int nap_us) {

@@ -45,14 +45,9 @@ class Window {
 
   // Runs `body` under the target's exclusive lock, again if a reclaim interrupts it.
   // True: its writes are saved and its reads are valid. False: the target is dead or silent.
-  bool epoch(int target, const Body& body);
-  // Runs `body(i)` on each of `targets` likewise, all at once, and waits for no answer. Either of
-  // the next two must follow before it is called again.
-  void begin_epochs(std::span<const int> targets, const std::function<void(int)>& body);
-  // Returns the i of those that failed, even after a repair and another run of `body(i)`.
-  std::vector<int> end_epochs(const std::function<void(int)>& body);
-  void forget_epochs();
-  bool has_begun_epoch_failed() const;
+  bool epoch(int target, const Body& body) { return mend(target, attempt(target, body), body); }
+  // Runs `body(i)` on each of `targets` likewise, all at once. Returns the i of those that failed.
+  std::vector<int> epochs(std::span<const int> targets, const std::function<void(int)>& body);
 
   // For a body. A fault in either is returned again by the unlock, so it is handled there.
   void put(const void* data, std::size_t bytes, std::size_t offset);
@@ -61,7 +56,7 @@ class Window {
   void clear(std::size_t offset, std::size_t bytes);  // of this rank's own memory
   // Sleeps, unless this rank's memory was written or some rank's state changed since the last call.
   void await(int nap_us);
-  // The same, but it sleeps on until all of `origins` have written, and the begun epochs are over.
+  // The same, but it sleeps on until all of `origins` have written.
   void await(std::span<const int> origins, int nap_us);
 
   // This rank's own memory, valid in an epoch on itself.
@@ -73,18 +68,11 @@ class Window {
   std::int64_t peek(std::size_t offset) const { return at<volatile std::int64_t>(offset); }
 
  private:
-  struct Begun {
-    int target;
-    int error;
-    bool is_open;
-  };
-
   bool open(MPI_Comm comm, std::vector<int> ranks, std::size_t erasable,
             const std::function<int(MPI_Info)>& make);
   int attempt(int target, const Body& body, int (*unlock)(int, MPI_Win) = MPI_Win_unlock);
   bool mend(int target, int error, const Body& body);
   void repair();
-  void collect_unlocks();
   int index_of(int rank) const;  // -1 if it died before there was a window
 
   const char* name_;
@@ -96,7 +84,6 @@ class Window {
   MPI_Win win_ = MPI_WIN_NULL;
   std::vector<int> ranks_;  // the window's, as the world numbers them
   int target_ = -1;         // of the latest epoch, as the window does
-  std::vector<Begun> begun_;
   [[maybe_unused]] MPI_Count events_seen_ = 0;
   [[maybe_unused]] MPI_Count origins_seen_ = 0;
 };
