@@ -190,8 +190,8 @@ Strings narrate(const std::vector<Json>& records) {
     add(group, record);
   }
   // Another machine tells of a team's start than of the end before it, and may be quicker.
-  std::ranges::stable_partition(groups,
-                                [](const Group& group) { return group.event != "team_started"; });
+  std::stable_partition(groups.begin(), groups.end(),
+                        [](const Group& group) { return group.event != "team_started"; });
   Strings lines;
   for (const Group& group : groups) {
     const auto time = static_cast<std::time_t>(group.time);
