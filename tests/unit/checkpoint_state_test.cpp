@@ -174,12 +174,25 @@ TEST(CheckpointPacer, SavesMoreOftenAfterLossesAndLessOftenIfThatCostsMore) {
 
 TEST(CheckpointPacer, GivesGroupsTurnsOnlyWhileMemoryIsShort) {
   Pacer pacer(-1s, 0s, [](std::size_t bytes) { return bytes <= 500; });
-  EXPECT_TRUE(pacer.reserve(0, 1, {100}));
-  EXPECT_TRUE(pacer.reserve(1, 2, {100}));
-  EXPECT_FALSE(pacer.reserve(2, 3, {100}));
+  EXPECT_TRUE(pacer.reserve(0, 1, {100}, 0s));
+  EXPECT_TRUE(pacer.reserve(1, 2, {100}, 0s));
+  EXPECT_FALSE(pacer.reserve(2, 3, {100}, 0s));
   pacer.save_ended(0, true);
   pacer.rank_ended(1);
-  for (const Rank rank : {2, 3, 4}) EXPECT_TRUE(pacer.reserve(rank, 3, {100}));
+  for (const Rank rank : {2, 3, 4}) EXPECT_TRUE(pacer.reserve(rank, 3, {100}, 0s));
+}
+
+TEST(CheckpointPacer, GivesTheNextTurnToTheGroupThatHasWaitedLongest) {
+  Pacer pacer(-1s, 0s, [](std::size_t bytes) { return bytes <= 200; });
+  const auto saves = [&](Rank rank, Time now) { return pacer.reserve(rank, rank + 1, {100}, now); };
+  EXPECT_TRUE(saves(0, 0s));
+  EXPECT_FALSE(saves(1, 1s) || saves(2, 2s));
+  pacer.save_ended(0, true);
+  EXPECT_FALSE(saves(0, 3s) || saves(2, 3s));
+  EXPECT_TRUE(saves(1, 3s));
+  pacer.save_ended(1, true);
+  EXPECT_FALSE(saves(0, 7s));
+  EXPECT_TRUE(saves(0, 9s));  // the other has stopped asking
 }
 
 TEST(CheckpointPacer, IsAnsweredOnlyByASaveThatBeganAfterItAsked) {

@@ -13,6 +13,7 @@ constexpr Seconds kLongest = 600s;
 constexpr Seconds kCalmBefore = 3600s;
 // Losses are counted as if the job were this much older, so that an early one is no storm.
 constexpr Seconds kHeadStart = 60s;
+constexpr Time kPlaceKeptFor = 5s;  // in the line for memory
 constexpr Time kNever = 1000h;
 // The cost of a first save is guessed.
 constexpr Seconds kPerSave = 2ms;
@@ -59,8 +60,8 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
   return std::chrono::duration_cast<Time>(std::clamp(best, kShortest, kLongest));
 }
 
-// A group never waits for itself. Each save here is taken to bring as much from another machine.
-bool Pacer::reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer) {
+// Room is kept for groups that have waited longer, and none waits for itself. Each save here is taken to bring as much from another machine.
+bool Pacer::reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer, Time now) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
   saver.group = group;
@@ -68,12 +69,25 @@ bool Pacer::reserve(Rank rank, ContextId group, const wire::CheckpointOffer& off
       2 * static_cast<std::size_t>(std::clamp<std::int64_t>(offer.bytes, 1, INT64_MAX >> 16));
   std::size_t all = 0;
   bool has_rival = false;
+  bool has_begun = false;
   for (const auto& [its_rank, each] : savers_) {
     all += each.reserved;
     has_rival |= each.reserved != 0 && each.group != group;
+    has_begun |= each.reserved != 0 && each.group == group && its_rank != rank;
   }
-  if (has_rival && !has_room_(all)) saver.reserved = 0;
-  return saver.reserved != 0;
+  std::erase_if(waiters_, [&](const auto& each) { return now - each.second.asked_at > kPlaceKeptFor; });
+  Waiter& own = waiters_.try_emplace(group, Waiter{now}).first->second;
+  for (const auto& [its_group, waiter] : waiters_) {
+    if (has_begun || waiter.since >= own.since) continue;
+    all += waiter.bytes;
+    has_rival = true;
+  }
+  if (!has_rival || has_room_(all)) {
+    waiters_.erase(group);
+    return true;
+  }
+  own = {own.since, now, std::exchange(saver.reserved, 0)};
+  return false;
 }
 
 void Pacer::release(Rank rank) {

@@ -39,7 +39,7 @@ class Pacer {
                              const wire::CheckpointName& name = {});
   // Whether it is the turn of that group's save. The rank then has it until release() or its
   // result.
-  bool reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer);
+  bool reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer, Time now);
   void release(Rank rank);
   void save_began(Rank rank);
   // The engine has spent this on the rank's store, while the rank was not waiting for it.
@@ -71,6 +71,13 @@ class Pacer {
     Time last_work{};  // for the last that was done
   };
 
+  // A group that has been refused its turn.
+  struct Waiter {
+    Time since{};
+    Time asked_at{};
+    std::size_t bytes = 0;
+  };
+
   static void ask(Saver& saver);
 
   const Time fixed_;
@@ -81,6 +88,7 @@ class Pacer {
   std::size_t live_ = 1;
   std::size_t lost_ = 0;
   std::map<Rank, Saver> savers_;
+  std::map<ContextId, Waiter> waiters_;
 };
 
 }  // namespace tidelock::protocol::checkpoint
