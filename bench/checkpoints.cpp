@@ -84,7 +84,10 @@ int main(int argc, char** argv) {
     const Word salt = random() | 1;
     for (std::size_t done = 0; stretch <= count && done < words_in_all; done += stretch) {
       Word* first = words + random() % (count / stretch) * stretch;
-      for (Word* word = first; word < first + stretch; ++word) *word += salt + 2 * (word - words);
+      for (Word* word = first; word < first + stretch; ++word) {
+        const Word mixed = (salt + (word - words)) * salt;
+        *word += (mixed ^ mixed >> 29) * salt | 1;  // so that no code shrinks it
+      }
     }
   };
   const auto checksum = [&] {

@@ -38,8 +38,8 @@ With 4 ranks of 256 MiB on each of two machines, every offer saved, and `ulimit 
 
 | Data | Groups on a machine | The engine's limit | Peak over state | Saves that failed |
 |---|--:|--:|--:|--:|
-| Noise | 4 | 2.9 GiB | 3.54 | 0 |
-| cs32 | 4 | 1.9 GiB | 2.47 | 0 |
+| Noise | 4 | 2.9 GiB | 3.52 | 0 |
+| cs32 | 4 | 1.9 GiB | 2.63 | 0 |
 | cs32 | 1 | 2.9 GiB | 3.60 | 0 |
 
 ## What stands in the way
