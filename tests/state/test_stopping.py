@@ -42,7 +42,7 @@ def terminate(job):
 
 def test_the_command_has_every_team_save(mpi, start):
     job = start("queue=1", options=TEAMS, has_folder=False)
-    assert Tool(mpi)("save").stdout == 'saved "storms/3", "storms/4"\n'
+    assert Tool(mpi)("save").stdout == 'saved, or finished meanwhile: "storms/3", "storms/4"\n'
     names = eventually(lambda: len(saves := events(job, "save")) >= 2 and saves)
     assert {save["name"] for save in names} == {"storms/3", "storms/4"}
     assert terminate(job).returncode == 143  # without a folder
@@ -75,6 +75,13 @@ def test_sigterm_saves_the_queue_and_the_tasks_of_teams(start):
 def test_what_is_not_saved_within_the_grace_is_named(start):
     result = terminate(start("hang=1", options=["--grace", 1]))
     assert result.returncode == 75 and '"tide": not written to disk' in result.stderr
+
+
+def test_the_script_of_a_rank_that_has_saved_does_not_go_on(mpi, tmp_path):
+    script = f"{mpi.program('state/stopping')}; touch {tmp_path}/next"
+    job = mpi.start("/bin/sh", "-c", script, options=["--checkpoint-dir", tmp_path / "saves"])
+    eventually(lambda: len(pids_of(job)) == 2, story=lambda: job.output)
+    assert terminate(job).returncode == 75 and not (tmp_path / "next").exists()
 
 
 def test_sigterm_to_one_rank_still_kills_it(start):

@@ -419,7 +419,11 @@ bool RankProcesses::are_all_spared() const {
 
 void RankProcesses::dismiss_for_good() {
   for (auto& [rank, process] : processes_) {
-    if (process.spared && signal(rank, SIGKILL)) process.dismissed = true;
+    if (!process.spared || process.ended) continue;
+    // Its script first, which would go on as if the program had finished.
+    if (process.child != 0) kill(process.child, SIGKILL);
+    signal(rank, SIGKILL);
+    process.dismissed = true;
   }
   dismiss();
 }

@@ -51,7 +51,8 @@ void await_news_of_death() {
     if (abort.follows_death != 0) await_news_of_death();
     // Its peer only had the signal first, and an abort would cut the last writes short.
     const bool has_lost_peer = abort.follows_death != 0 || any_failed();
-    if (has_lost_peer && channel.page->is_saving_to_stop && team_count() == 0) flush_output_and(die);
+    if (has_lost_peer && channel.page->is_saving_to_stop && team_count() == 0)
+      flush_output_and(die);
     reason = reason.substr(0, 1024);
     std::byte* body = begin_record(wire::header_for<wire::Abort>(0, channel.rank, reason.size()));
     std::memcpy(wire::put(body, abort), reason.data(), reason.size());

@@ -60,7 +60,8 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
   return std::chrono::duration_cast<Time>(std::clamp(best, kShortest, kLongest));
 }
 
-// Room is kept for groups that have waited longer, and none waits for itself. Each save here is taken to bring as much from another machine.
+// Room is kept for groups that have waited longer, and none waits for itself. Each save here is
+// taken to bring as much from another machine.
 bool Pacer::reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer, Time now) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
@@ -75,7 +76,8 @@ bool Pacer::reserve(Rank rank, ContextId group, const wire::CheckpointOffer& off
     has_rival |= each.reserved != 0 && each.group != group;
     has_begun |= each.reserved != 0 && each.group == group && its_rank != rank;
   }
-  std::erase_if(waiters_, [&](const auto& each) { return now - each.second.asked_at > kPlaceKeptFor; });
+  std::erase_if(waiters_,
+                [&](const auto& each) { return now - each.second.asked_at > kPlaceKeptFor; });
   Waiter& own = waiters_.try_emplace(group, Waiter{now}).first->second;
   for (const auto& [its_group, waiter] : waiters_) {
     if (has_begun || waiter.since >= own.since) continue;
