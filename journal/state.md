@@ -64,10 +64,16 @@ Two things keep that condition from flickering. No paced save follows the last o
 
 Slurm signals the ranks too, so sparing them in the engine is not enough. Ignoring `SIGTERM` outright would make `kill PID` do nothing. So the handler waits up to a second to see whether the job has had it too.
 
+## A model from elsewhere
+
+MITgcm's barotropic gyre, with 4 ranks and 3,000 steps, ran as a member on six stand-in machines. It had 11 calls of `_protect`, one `_restore` and one `_offer`, through `mpif.h`. Two machines were killed, and the attempts went on from steps 941 and 1,419. The final `U`, `Eta` and pickup files had the same bytes as a run without losses. That was one run.
+
+The first try gave other numbers, with status 0. It began the loop later but left the model's clock at the start, which the model takes as the sign for its first, special step. A clock is state too.
+
 ## What is not built
 
 - **Members' saves on disk.** A folder gives every machine disk threads and a last round of writes, and an ensemble ends by another path. Their names are in memory only.
 - **`--checkpoint-keep` and `--restore-before`.** The catalog has one entry for each name, so they need version 2 of the folder.
 - **No save waits more than 5 s for a silent machine.** A list is committed only once *all* its successors have it, which is what lets any one of them take over. So a silent registrar or successor holds a call until it returns or is expelled. With teams that is about 4 s. In other jobs it needs lists that commit on a majority.
 - **A queue that is not on disk at the end of the grace** gets a general line, and is not named.
-- **A trial on a model from elsewhere.**
+- **A guard against two running teams that offer one name.** The manual's first listing did that, and a restarted team then took another's arrays with no error. The listing now has the team's number. A guard would need each save to tell its ranks which edition it has replaced.

@@ -87,7 +87,8 @@ std::string save_now(const Contact& contact, Time patience) {
     if (!found.unheard.empty()) why += "; no answer from " + listed(found.unheard);
     throw UserError(why, 1);
   }
-  return saves.names().empty() ? "no program offers saves" : "saved, or finished meanwhile: " + listed(saves.names());
+  return saves.names().empty() ? "no program offers saves"
+                               : "saved, or finished meanwhile: " + listed(saves.names());
 }
 
 }  // namespace tidelock::launch
