@@ -78,6 +78,8 @@ The host alone is not enough: if it is lost just then, the job would exit with 0
 | 256 ranks, no teams | 8 | 0.039 s | 18,600 |
 | 1,024 teams | 8 | 0.300 s | 10,000 |
 
+On 16 real hosts with two cores each, 1,024 teams printed nothing within 35 s. That run was not repeated, so the cause is not proven. The benchmark prints only after it has read 20,000 results, which then took an epoch each, and so 35 s at 1.75 ms for each. In 16 network namespaces of one host the same run finished, with all first takes by 0.45 s. Results that are read in order now come 64 at a time.
+
 ## A `SIGTERM` that lost results
 
 Under delays, a job that was stopped just after its first results exited with 75 and left no queue on disk, in 5 runs of 60. Engines counted a window as unwritten only at their next tick, and the launcher ends the job once no engine counts anything. They now count it before the write's answer leaves, and 100 runs of 100 pass.

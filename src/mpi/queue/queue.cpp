@@ -42,6 +42,7 @@ bool Queue::use(std::optional<std::int64_t> bytes_if_new,
   };
   try {
     if (!connection_) connection_ = std::make_unique<Connection>(name_, bytes_if_new);
+    connection_->host.check_news();
     call(connection_->client);
     return true;
   } catch (const protocol::queue::Refusal& refusal) {

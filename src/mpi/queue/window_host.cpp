@@ -7,6 +7,7 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/port/account.hpp"
+#include "mpi/port/news.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/threads.hpp"
 #include "mpi/queue/standings.hpp"
@@ -64,6 +65,16 @@ MPI_Win WindowHost::open(std::int64_t bytes, bool may_make) const try {
   while (error.error_class() == MPIX_ERR_PROC_FAILED) port::wait();  // its loss ends the job
   if (error.error_class() != MPIX_ERR_NO_CHECKPOINT) throw;
   return MPI_WIN_NULL;
+}
+
+void WindowHost::check_news() {
+  if (port::lost(*rma::windows.get(win_).mirror)) throw_for_absence();
+}
+
+// Only a lost queue cannot be looked for.
+void WindowHost::throw_for_absence() const {
+  if (MPI_Win successor = open(0, false); successor != MPI_WIN_NULL) api::Win_free(&successor);
+  throw Dropped{};
 }
 
 void WindowHost::close() {
@@ -127,9 +138,7 @@ bool WindowHost::try_locked(const std::function<void()>& body) {
   const int code = error ? error->error_class() : MPIX_ERR_LOCK_RECLAIMED;
   if (code == MPIX_ERR_LOCK_RECLAIMED || code == MPIX_ERR_LOCK_LOST) return false;
   if (code != MPIX_ERR_PROC_FAILED) throw Error(code, "queue '{}': {}", name_, error->message());
-  // Only a lost queue cannot be looked for.
-  if (MPI_Win successor = open(0, false); successor != MPI_WIN_NULL) api::Win_free(&successor);
-  throw Dropped{};
+  throw_for_absence();
 }
 
 void WindowHost::issue(const Operation& operation) {

@@ -26,6 +26,8 @@ class WindowHost final : public protocol::queue::Host {
   WindowHost& operator=(const WindowHost&) = delete;
 
   void await_drops() const { drops_.await(); }
+  // Throws if this rank has heard that the queue is gone. It sends nothing otherwise.
+  void check_news();
   void close();
 
   bool run(const protocol::queue::Epoch& epoch) override;
@@ -41,6 +43,7 @@ class WindowHost final : public protocol::queue::Host {
  private:
   // Null if there is no such queue.
   MPI_Win open(std::int64_t bytes, bool may_make) const;
+  [[noreturn]] void throw_for_absence() const;
   bool try_locked(const std::function<void()>& body);
   void issue(const protocol::queue::Operation& operation);
 

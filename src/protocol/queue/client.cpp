@@ -218,13 +218,26 @@ bool Client::seal(Task task) {
   }
 }
 
+// A report reads all results in order, and one that is done never changes. So those that follow in
+// the same block come in the same round trip.
 bool Client::read_result(Task task, MutableBytes result) {
-  std::vector<std::byte> bytes(header_with(task).result_bytes());
-  Word done = 0;
-  complete(host_, {get(layout().done_mask(task), done),
-                   {.kind = Kind::kGet, .offset = layout().result(task), .out = bytes}});
-  if ((done & Masks::bit_of(task)) == 0) return false;
-  std::copy_n(bytes.begin(), std::min(bytes.size(), result.size()), result.begin());
+  constexpr std::int64_t kMostReadAhead = 64 * 1024;
+  const auto bytes = static_cast<std::size_t>(header_with(task).result_bytes());
+  const std::int64_t entry = layout().entry_bytes();
+  const auto is_known = [&] {
+    return task >= read_.first && task < read_.end && (read_.done & Masks::bit_of(task)) != 0;
+  };
+  if (!is_known()) {
+    const Task most = task == read_.end ? std::max<Task>(kMostReadAhead / entry, 1) : 1;
+    const Task end = std::min({task + most, (task / Masks::kTasks + 1) * Masks::kTasks, header_.tasks()});
+    Results read{task, end, 0, std::vector<std::byte>((end - task - 1) * entry + bytes)};
+    complete(host_, {get(layout().done_mask(task), read.done),
+                     {.kind = Kind::kGet, .offset = layout().result(task), .out = read.entries}});
+    read_ = std::move(read);
+  }
+  if (!is_known()) return false;
+  std::copy_n(read_.entries.begin() + (task - read_.first) * entry, std::min(bytes, result.size()),
+              result.begin());
   return true;
 }
 

@@ -64,6 +64,14 @@ class Client {
     Word releases = 0;
   };
 
+  // Consecutive results of one block, with the stamps between them.
+  struct Results {
+    Task first = 0;
+    Task end = 0;
+    Word done = 0;
+    std::vector<std::byte> entries;
+  };
+
   Layout layout() const { return Layout::of(header_); }
   bool has_losses_changed() { return !calm_.losses || calm_.losses != host_.losses(); }
   std::optional<Task> draw(bool is_surveyed);
@@ -81,6 +89,7 @@ class Client {
   // A taker that waits watches one undone task, and the ranks that hold any.
   std::optional<Task> watched_;
   std::vector<Rank> awaited_;
+  Results read_;  // last
   Word claims_ = 0;
   Task claimed_ = kNone;  // last
   Stamp claim_;
