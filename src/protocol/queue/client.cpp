@@ -229,7 +229,8 @@ bool Client::read_result(Task task, MutableBytes result) {
   };
   if (!is_known()) {
     const Task most = task == read_.end ? std::max<Task>(kMostReadAhead / entry, 1) : 1;
-    const Task end = std::min({task + most, (task / Masks::kTasks + 1) * Masks::kTasks, header_.tasks()});
+    const Task end =
+        std::min({task + most, (task / Masks::kTasks + 1) * Masks::kTasks, header_.tasks()});
     Results read{task, end, 0, std::vector<std::byte>((end - task - 1) * entry + bytes)};
     complete(host_, {get(layout().done_mask(task), read.done),
                      {.kind = Kind::kGet, .offset = layout().result(task), .out = read.entries}});
