@@ -71,6 +71,8 @@ At first every return took 11 s, and the test, which had only lower bounds, pass
 A profile of the first had 49% of the time in the engines' control and liveness threads, most of it for news. Each machine sent three reports for each struck team (its abort, that its ranks were gone, and its end), and every machine hears every report. The second row sends only the last, leaves "the program uses MPI" to a team's first machine, and no longer looks at every local world for each rank that ends.
 The ends came a third sooner. The gain in the whole restart is within the noise here, and the launch shows none, since starting processes and making windows fills these cores.
 
+With the dense job's 64 ranks to a core, which here is 16 such teams, the last of them had made its step 0.76, 0.84 and 0.70 s after a crash, and 5.5, 5.4 and 5.3 s after a silence began. The first step came 0.35 to 0.49 s after the launch. Those steps restore nothing, and 1,024 teams of 16 have not been timed.
+
 We had expected views to be the limit, and they are not. With 1,024 teams of 4 on 33 stand-ins, the 128 struck teams were started within 0.2 s of their ends. In the simulator a restart takes 3 ms after the end.
 
 Still there: one item of news for each rank that Tidelock itself kills, which every machine hears although only the dying team could use it. Fences and mirrored windows follow that news, so it was left alone.
