@@ -96,6 +96,16 @@ def test_the_sample_of_version_1_opens(run, folder):
     assert [take.task for take in takes(later)] == [*range(66, 71), LAST]
 
 
+def test_a_damaged_queue_fails_the_job_for_good(run, folder):
+    shutil.copytree(TESTS / "queues/sample-1", folder)
+    (image,) = folder.glob("queue-*")
+    image.write_bytes(image.read_bytes()[:100])
+    result = run("works", "tasks=71", check=False)
+    assert result.returncode == 1, result
+    assert "cannot be read from the checkpoint folder" in result.stderr
+    assert not takes(result.stdout)
+
+
 def test_a_disk_that_hangs_holds_up_no_task(mpi, points, folder, tmp_path, monkeypatch):
     gate = tmp_path / "stuck"
     monkeypatch.setenv("LD_PRELOAD", str(mpi.program("preload/libstuck_sync.so")), prepend=":")

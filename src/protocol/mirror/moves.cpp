@@ -76,7 +76,8 @@ void Mirrors::end(Window& window) {
     }
   }
   drop_copy(window);
-  if (window.placement.fate == Fate::kLost && machines_.is_lowest_live(self_)) announce(window, 0);
+  if (window.placement.fate != Fate::kDropped && machines_.is_lowest_live(self_))
+    announce(window, 0);
 }
 
 // Either as every first holder does, or for a snapshot to replace.
@@ -122,7 +123,9 @@ void Mirrors::review(Window& window) {
     next.emplace();  // unless a placement that has yet to come here says otherwise
   }
   if (!next) return;
-  const Fate fate = next->empty() ? Fate::kLost : Fate::kHeld;
+  const bool is_unreadable =
+      window.copy && window.copy->sequencer && window.copy->sequencer->is_unreadable();
+  const Fate fate = !next->empty() ? Fate::kHeld : is_unreadable ? Fate::kUnreadable : Fate::kLost;
   wishes_[window.id] = {now.name, now.version + 1, fate, now.use, *next};
   have_wishes_changed_ = true;
 }
