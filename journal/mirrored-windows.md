@@ -49,6 +49,7 @@ It also makes the first open of a name cost a view, and adds two amendments for 
 
 I had guessed 0.6 to 0.8 of the ordinary rate. It is higher, probably because these runs are bound by packets: answers that wait for one commit leave for a machine together, and its ranks then ask together. I did not count the packets.
 That will not hold where cores are idle and round trips count, and it has not been measured on real machines.
+One run of `bench/task_queue` with 1,024 teams on 16 real hosts of two cores printed nothing in 35 s, where 16 stand-ins take 5 s. Nobody knows yet whether it was slow or hung, or whether the window was the cause.
 
 ## What went wrong
 
@@ -56,6 +57,7 @@ That will not hold where cores are idle and round trips count, and it has not be
 - **A view can be lost.** The survivors of crashes may decide anew what only the dead knew. A frozen holder could thus be dropped, miss writes, wake after the others had crashed, and serve its old copy. It cannot tell that from their having frozen first.
   `Absence` therefore counts the copy as lost in both cases, which costs a window that was in fact whole in the second. A name that only the dead knew is still forgotten. Keeping it would mean that no last survivor could ever open a new one.
 - **Every window was copied at once after a loss,** under one mutex that the control thread needs. A hundred of 64 MiB would have silenced the host. I found that by reading, and `Budget` paces snapshots and images.
+- **A first open asked the checkpoints' registrar whether the name was taken,** and a silent machine can hold that up until its expulsion. The question is now dropped while any machine is silent.
 
 ## What the simulator shows
 
