@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import time
+from collections import defaultdict
 from types import SimpleNamespace
 
 from harness.process import eventually
@@ -21,7 +22,7 @@ class Records:
 
     def __init__(self, folder):
         self._folder, self._read = folder, {}
-        self.all = []
+        self.all, self.by = [], defaultdict(list)
 
     def fresh(self):
         found = []
@@ -41,6 +42,8 @@ class Records:
             each["job"] = int(self._folder.name)
         found = sorted((SimpleNamespace(**each) for each in found), key=lambda each: each.end)
         self.all += found
+        for each in found:
+            self.by[each.what].append(each)
         return found
 
 
@@ -101,7 +104,7 @@ class Job:
                 port = machine["address"].rpartition(":")[2]
                 listing = subprocess.check_output(["ss", "-Htlnp", f"sport = :{port}"], text=True)
                 pids = set(map(int, re.findall(r"pid=(\d+)", listing))) & set(self.process.pids())
-                self.groups[machine["name"]] = os.getpgid(max(pids, key=_is_engine))
+                self.groups[machine["name"]] = os.getpgid(max(pids, key=is_engine))
                 self.healthy.append(machine["name"])
 
     def add(self):
@@ -162,6 +165,7 @@ class Job:
         (self.folder / "output").write_text(result.output)
 
 
-def _is_engine(pid):
-    with open(f"/proc/{pid}/comm") as name:
+def is_engine(pid):
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/comm") as name:
         return name.read().strip() == "tidelock-engine"
+    return False

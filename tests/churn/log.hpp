@@ -6,6 +6,7 @@
 #include <initializer_list>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "harness/program.hpp"
 
@@ -33,14 +34,18 @@ class Log {
   void set(const std::string& name, long long value) { lasting_[name] = std::to_string(value); }
   void set(const std::string& name, const std::string& text) { lasting_[name] = '"' + text + '"'; }
 
-  void note(const std::string& what, Fields fields = {}, double start = wall_clock()) const {
+  void note(const std::string& what, Fields fields = {}, double start = wall_clock(),
+            const std::vector<long long>& values = {}) const {
     std::string line = R"({"what":")" + what + R"(","start":)" + std::to_string(start);
     line += R"(,"end":)" + std::to_string(wall_clock());
     for (const auto& [name, value] : lasting_) line += ",\"" + name + "\":" += value;
     for (const auto& [name, value] : fields) {
       line += ",\"" + std::string(name) + "\":" + std::to_string(value);
     }
-    line += "}\n";
+    for (size_t i = 0; i < values.size(); ++i) {
+      line += (i == 0 ? R"(,"values":[)" : ",") + std::to_string(values[i]);
+    }
+    line += values.empty() ? "}\n" : "]}\n";
     CHECK_EQ(write(file_, line.data(), line.size()), line.size());
   }
 

@@ -8,12 +8,18 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from churn import ensemble, model, rules
+from churn import ensemble, model, rules, taker_rules, takers
 from churn.job import read_all
 from churn.verdict import Verdict
 from harness.launcher import Launcher
 
-LOADS = {"model": (model.run, rules.judge), "ensemble": (ensemble.run, ensemble.judge)}
+LOADS = {
+    "model": (model.run, rules.judge),
+    "ensemble": (ensemble.run, ensemble.judge),
+    "teams": (takers.run_teams, taker_rules.judge),
+    "teams-on-hosts": (takers.run_teams_on_hosts, taker_rules.judge),
+    "lone-takers": (takers.run_lone_takers, taker_rules.judge),
+}
 
 
 def attempt(name, seed):

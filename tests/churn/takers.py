@@ -1,0 +1,226 @@
+"""Runs `taker` through a queue in one to three jobs, and strikes where their records say."""
+
+import random
+import signal
+import time
+from types import SimpleNamespace
+
+from churn.sites import Hosts, StandIns
+from harness.network import Network
+from harness.process import eventually
+
+RANKS = 12
+WINDOWS = ("ledger", "tickets", "tasks")
+AIMS = ("begin_state_save", "begin_state_save", "begin_restore", "begin_take", "begin_done")
+AIMS += ("linger", "linger", "begin_flush", "begin_unlock", "begin_offer", "begin_late_save")
+AFTERMATH = ("window_placed", "team_started", "begin", "begin_restore", "begin_take", "restore")
+AFTERMATH += ("machine_expelled", "begin_repaired", "begin_open")
+ENDGAME = ("begin_gather", "gather", "begin_finalize", "finalize")
+
+
+class Storm:
+    def __init__(self, job, shape):
+        self.job, self.random, self.shape = job, job.random, shape
+        self.round = 0
+        self.undo = []  # when, and what
+        self.struck = set()
+        self.ranks_left = RANKS
+
+    def await_record(self, kinds, timeout, wanted=lambda _: True):
+        """The next such record, if one comes in time. Faults end meanwhile."""
+        deadline = time.time() + timeout
+        self.job.records.fresh()
+        while time.time() < deadline and self.job.running():
+            for due in [each for each in self.undo if each[0] < time.time()]:
+                self.undo.remove(due)
+                due[1]()
+            fresh = [each for each in self.job.records.fresh() if each.what in kinds]
+            if found := list(filter(wanted, fresh)):
+                return found[-1]
+            time.sleep(0.0005)
+        return None
+
+    def holders(self, name):
+        placements = [each for each in self.job.seen("window_placed") if each.name == name]
+        latest = max(placements, key=lambda each: each.step, default=None)
+        members = self.job.members()
+        return [members.get(number) for number in latest.holders] if latest else [None]
+
+    def is_whole(self):
+        self.job.replace_lost()
+        self.job.find_engines()
+        hosts = set(self.job.members().values())
+        return (
+            len(hosts) >= self.job.MACHINES
+            and hosts <= self.job.groups.keys()
+            and all(len(hosts.intersection(self.holders(name))) >= 3 for name in WINDOWS)
+        )
+
+    def is_ending(self):
+        return not self.job.running() or self.job.seen("begin_finalize", "job_ended")
+
+    def settle(self):
+        """Until the faults are over, the machines are replaced, and the windows have three copies."""
+        while self.undo and self.job.running():
+            self.await_record((), 0.05)
+        for _, undo in self.undo:
+            undo()
+        self.undo, self.struck = [], set()
+        self.await_record((), 0.7)
+        eventually(lambda: self.is_ending() or self.is_whole(), story=self.job.story)
+        found = self.await_record(("state_save", "begin_finalize"), 0 if self.is_ending() else 60)
+        assert found or self.is_ending(), f"no progress: {self.job.story()}"
+        self.await_record((), 0.5)
+
+    def note(self, kind, start, hosts, **fields):
+        self.job.note("fault", start, kind=kind, hosts=hosts, round=self.round, **fields)
+
+    def later(self, seconds, action):
+        def undo():
+            action()
+            self.job.note("undo", round=self.round)
+
+        self.undo.append((time.time() + seconds, undo))
+
+    def strike_rank(self, record):
+        seconds = self.random.choice([0, 0, 0, 1.5, 4.5, 10])
+        start, pid = time.time(), record.pid
+        self.job.signal_process(pid, signal.SIGSTOP if seconds else signal.SIGKILL)
+        self.note("pause" if seconds else "kill", start, [record.host], seconds=seconds, victim=pid)
+        self.ranks_left -= 1
+        if seconds:
+            self.later(seconds, lambda: self.job.signal_process(pid, signal.SIGCONT))
+
+    def strike_machines(self, hosts):
+        job, start = self.job, time.time()
+        kind = self.random.choice(["crash"] * len(job.SILENCES) + [*job.SILENCES])
+        seconds = 0 if kind == "crash" else self.random.choice([1.5, 3.7, 4.2, 4.6, 6.5, 9.5])
+        groups = [-job.groups[host] for host in hosts]
+
+        def send(number):
+            for group in groups:
+                job.signal_process(group, number)
+
+        if kind == "crash":
+            send(signal.SIGKILL)
+        elif kind == "freeze":
+            send(signal.SIGSTOP)
+            self.later(seconds, lambda: send(signal.SIGCONT))
+        elif kind == "silence":
+            job.tool("fault", "silence", "--machine", hosts[0], "--for", seconds, check=False)
+            self.later(seconds, lambda: None)
+        else:
+            job.cut(kind, hosts)
+            self.later(seconds, job.net.heal)
+        self.note(kind, start, hosts, seconds=seconds)
+        self.struck.update(hosts)
+        self.ranks_left -= self.shape.per_machine
+
+    def strike(self, record):
+        """The process that wrote the record, its machine, or one with a copy of a window."""
+        if self.shape.alone and self.ranks_left < 2 + self.shape.per_machine:
+            return
+        choice = self.random.randrange(6)
+        if choice < 2 and hasattr(record, "pid"):
+            return self.strike_rank(record)
+        holders = self.holders(self.random.choice(WINDOWS))
+        hosts = [record.host] if choice < 3 else holders if choice < 5 else holders[1:]
+        hosts = [host for host in hosts if host in self.job.groups and host not in self.struck]
+        if hosts and len(self.struck) < 2:
+            whole = not self.struck and self.random.randrange(2)
+            self.strike_machines(self.job.domain(hosts[0]) if whole else hosts[:1])
+
+    def strike_round(self):
+        self.round += 1
+        aims = ENDGAME if self.is_near_the_end() else [self.random.choice(AIMS)]
+        if aims == ENDGAME:
+            aims = [self.random.choice(ENDGAME)]
+        if not (record := self.await_record(aims, 20 if aims[0] in ENDGAME else 2)):
+            return
+        self.strike(record)
+        for _ in range(self.random.choice([0, 1, 1, 2])):
+            timeout = self.random.choice([0, 0.01, 0.3, 3.5, 6])
+            self.strike(self.await_record([self.random.choice(AFTERMATH)], timeout) or record)
+
+    def share_taken(self):
+        return max((each.task for each in self.job.seen("take")), default=0) / self.shape.tasks
+
+    def is_near_the_end(self):
+        return self.share_taken() > 0.93
+
+    def rage(self, until):
+        """Until that share of the tasks has been handed out."""
+        self.settle()
+        while not self.is_ending():
+            self.strike_round()
+            if self.share_taken() > until:
+                return self.await_record((), self.random.choice([0, 0.05, 1, 5]))
+            self.settle()
+
+
+def end(storm, how):
+    job = storm.job
+    if how == "sigterm":
+        storm.settle()
+    start = time.time()
+    if storm.is_ending():
+        how = "finalize"
+    if how == "sigterm":
+        job.terminate()
+    elif how == "kill":
+        job.kill_all()
+    storm.await_record((), 0 if how == "kill" else 100, lambda _: False)
+    for _, undo in storm.undo:
+        undo()
+    (job.folder / "output").write_text("\n".join(each.output for each in job.processes))
+    assert not job.running(), f"the job does not end: {job.story()}"
+    job.note("end", start, how=how, statuses=job.statuses())
+
+
+def draw_shape(chance, alone, spans):
+    size = 1 if alone else chance.choice([1, 2, 3, 4])
+    shape = SimpleNamespace(alone=alone, size=size, tasks=RANKS // size * 50, per_machine=3)
+    shape.options = ["-n", RANKS] + ["--team-size", size, "--max-restarts", 20] * (not alone)
+    if spans and size % 2 == 0 and chance.randrange(2):
+        shape.options += ["--team-span", 2]
+    shape.words = [f"alone={alone:d}", f"tasks={shape.tasks}", "steps=16"]
+    return shape
+
+
+def run(launcher, folder, seed, make_job, alone=False):
+    chance = random.Random(seed)
+    shape = draw_shape(chance, alone, spans=True)
+    calm = StandIns(launcher, folder / "0", chance)
+    program = launcher.program("churn/taker")
+    calm.launch([*shape.options, program, f"records={calm.folder}", *shape.words])
+    end(Storm(calm, shape), "finalize")
+
+    endings = [chance.choice(["sigterm", "kill"]) for _ in range(chance.randrange(3))]
+    options = ["--spare-machines", 2, "--checkpoint-every", chance.choice([0, 0.1])]
+    options += ["--checkpoint-dir", folder / "disk"] * bool(endings)
+    words = [f"words={chance.choice([1000, 100_000, 400_000])}", "pace=0.03"]
+    words += [f"cell_words={chance.choice([1, 600, 30_000])}", f"disk={len(endings)}"]
+    for number, how in enumerate([*endings, "finalize"], 1):
+        job = make_job(folder / str(number), chance)
+        command = [*shape.options, *options, program, f"records={job.folder}", *shape.words, *words]
+        job.note("shape", size=shape.size, alone=alone, command=" ".join(map(str, command)))
+        job.launch(command)
+        storm = Storm(job, shape)
+        try:
+            storm.rage(until=2 if how == "finalize" else number / (len(endings) + 1.3))
+            end(storm, how)
+        finally:
+            (job.folder / "output").write_text("\n".join(each.output for each in job.processes))
+
+
+def run_teams(launcher, folder, seed):
+    run(launcher, folder, seed, lambda *where: StandIns(launcher, *where))
+
+
+def run_lone_takers(launcher, folder, seed):
+    run(launcher, folder, seed, lambda *where: StandIns(launcher, *where), alone=True)
+
+
+def run_teams_on_hosts(launcher, folder, seed):
+    with Network(Hosts.MACHINES, mtu=9000) as net:
+        run(launcher, folder, seed, lambda *where: Hosts(launcher, *where, net, seed % 2 == 0))
