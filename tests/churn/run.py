@@ -22,7 +22,7 @@ LOADS = {
 }
 
 
-def attempt(name, seed):
+def attempt(name, seed, keep):
     run, judge = LOADS[name]
     folder = Path(tempfile.mkdtemp(prefix=f"{name}-{seed}-"))
     try:
@@ -35,7 +35,7 @@ def attempt(name, seed):
     verdict.check("progress", "a run recovers from each fault, and ends", not failure, folder)
     outcome = f"failed, and is kept in {folder}" if verdict.broken else "passed"
     print(f"{name}, seed {seed}, {outcome}", *verdict.problems(), sep="\n  ", flush=True)
-    if not verdict.broken:
+    if not verdict.broken and not keep:
         shutil.rmtree(folder)
     return verdict
 
@@ -46,11 +46,12 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="the first")
     parser.add_argument("--seeds", type=int, default=1, help="how many")
     parser.add_argument("--jobs", type=int, default=2, help="runs at a time, for two cores each")
+    parser.add_argument("--keep", action="store_true", help="the records of runs that pass, too")
     options = parser.parse_args()
     total = Verdict()
     with ProcessPoolExecutor(options.jobs) as pool:
         runs = [
-            pool.submit(attempt, name, options.seed + index)
+            pool.submit(attempt, name, options.seed + index, options.keep)
             for index in range(options.seeds)
             for name in options.names or LOADS
         ]

@@ -12,6 +12,7 @@ from harness.process import eventually
 
 class StandIns(Job):
     SILENCES = ("freeze", "silence")
+    STATUSES = {"finalize": [0], "sigterm": [75]}
     MACHINES = 6
 
     def __init__(self, launcher, folder, random):
@@ -78,6 +79,7 @@ class Hosts(StandIns):
     """Each has its own mpiexec. With `paired`, two hosts share each failure domain."""
 
     SILENCES = ("freeze", "cut", "cut", "deaf", "mute")
+    STATUSES = {"finalize": [0], "sigterm": [143]}  # each host drains by itself
 
     def __init__(self, launcher, folder, random, net, paired):
         super().__init__(launcher, folder, random)
@@ -135,7 +137,7 @@ class Hosts(StandIns):
 
     def statuses(self):
         """Of the machines that stayed to the end."""
-        ends = [each for each in self.seen("job_ended") if each.majority]
+        ends = [each for each in self.seen("job_ended") if each.majority or each.status == 143]
         stayed = {each.seen_by for each in ends} & set(self.members().values())
         return sorted({self.shares[host].wait(check=False).returncode for host in stayed}) or [-1]
 

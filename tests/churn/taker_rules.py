@@ -8,7 +8,6 @@ from churn.verdict import Verdict, grouped
 
 RANK_FAULTS = ("kill", "pause")
 HARMLESS_SECONDS = 2
-STATUSES = {"finalize": [0], "sigterm": [75]}
 WINDOW_CALLS = ("open", "draw", "grant", "read", "flush", "unlock", "take", "done", "result")
 
 
@@ -28,7 +27,7 @@ class Run:
         return job in self.shapes and "--checkpoint-dir" in self.shapes[job].command
 
     def has_saved_all(self, job):
-        return job in self.ends and self.ends[job].statuses in ([0], [75])
+        return job in self.ends and self.ends[job].statuses == self.ends[job].due
 
     def on_disk_until(self, job, sync):
         """What was confirmed before this time must be in the folder."""
@@ -74,8 +73,8 @@ class Run:
             self.verdict.check("teams", *arguments)
 
         for end in self.by["end"]:
-            if end.how in STATUSES:
-                check(f"the status after {end.how}", end.statuses == STATUSES[end.how], end)
+            if end.due:
+                check(f"the status after {end.how}", end.statuses == end.due, end)
         for lost in self.by["machine_crashed"] + self.by["machine_expelled"]:
             faults = self.harmful(lost, lambda each: each.kind not in RANK_FAULTS)
             struck = [each for each in faults if lost.host in each.hosts]
@@ -97,7 +96,8 @@ class Run:
                 check("a lone silent machine or domain is expelled after 4 s", is_early, fault, times)
 
     def is_over(self, record):
-        return any(e.job == record.job and e.end < record.end + 1 for e in self.by["job_ended"])
+        ends = [each for each in self.by["job_ended"] if each.majority]
+        return any(each.job == record.job and each.end < record.end + 1 for each in ends)
 
     def lasted(self, fault):
         ends = self.by["begin_finalize"] + [self.ends.get(fault.job, fault)]
@@ -120,6 +120,7 @@ class Run:
                     self.verdict.count("calls that waited over 6 s, with several faults", seconds > 6)
                     self.verdict.check("bounds", "with several faults, 20 s", seconds < 20, call)
                     continue
+                seconds = call.end - max(call.start, faults[0].end)
                 is_silence = faults[0].kind not in ("crash", *RANK_FAULTS)
                 bound = 6 if is_silence and what in WINDOW_CALLS else 5
                 kind = "a window or queue" if what in WINDOW_CALLS else "a save or restore"

@@ -37,7 +37,7 @@ class Storm:
             fresh = [each for each in self.job.records.fresh() if each.what in kinds]
             if found := list(filter(wanted, fresh)):
                 return found[-1]
-            time.sleep(0.0005)
+            time.sleep(0.001 if kinds else 0.05)
         return None
 
     def holders(self, name):
@@ -57,7 +57,7 @@ class Storm:
         )
 
     def is_ending(self):
-        return not self.job.running() or self.job.seen("begin_finalize", "job_ended")
+        return not self.job.running() or self.job.seen("begin_finalize")
 
     def settle(self):
         """Until the faults are over, the machines are replaced, and the windows have three copies."""
@@ -169,17 +169,17 @@ def end(storm, how):
         job.terminate()
     elif how == "kill":
         job.kill_all()
-    storm.await_record((), 0 if how == "kill" else 100, lambda _: False)
+    storm.await_record((), 0 if how == "kill" else 100)
     for _, undo in storm.undo:
         undo()
     (job.folder / "output").write_text("\n".join(each.output for each in job.processes))
     assert not job.running(), f"the job does not end: {job.story()}"
-    job.note("end", start, how=how, statuses=job.statuses())
+    job.note("end", start, how=how, statuses=job.statuses(), due=job.STATUSES.get(how))
 
 
 def draw_shape(chance, alone, spans):
     size = 1 if alone else chance.choice([1, 2, 3, 4])
-    shape = SimpleNamespace(alone=alone, size=size, tasks=RANKS // size * 50, per_machine=3)
+    shape = SimpleNamespace(alone=alone, size=size, tasks=RANKS // size * 70, per_machine=3)
     shape.options = ["-n", RANKS] + ["--team-size", size, "--max-restarts", 20] * (not alone)
     if spans and size % 2 == 0 and chance.randrange(2):
         shape.options += ["--team-span", 2]

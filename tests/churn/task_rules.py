@@ -19,6 +19,8 @@ class QueueRules:
     def __init__(self, run):
         self.run, self.by = run, run.by
         self.takes = grouped(self.by["take"], "task")
+        self.takes_of = grouped(self.by["take"], "process")
+        self.begun_dones = grouped(self.by["begin_done"], "task")
         self.dones = grouped(self.by["done"], "task")
         self.processes = grouped([e for e in run.records if hasattr(e, "taker")], "process")
 
@@ -56,14 +58,13 @@ class QueueRules:
 
     def check_holder(self, take, last):
         if last.what == "begin_take" and take.task >= 0:
-            takes = self.processes[take.process]
-            again = next((e for e in takes if e.what == "take" and e.start >= last.end), None)
+            later = (each for each in self.takes_of[take.process] if each.start >= last.end)
+            again = next(later, None)
             if again and not self.done_before_end(take, again):
                 self.check("a taker gets its undone task again", again.task == take.task, again)
 
     def done_before_end(self, take, call):
-        begun = self.by["begin_done"]
-        return any(e.task == take.task and e.job == take.job and e.end < call.end for e in begun)
+        return any(e.job == take.job and e.end < call.end for e in self.begun_dones[take.task])
 
     def check_rivals(self):
         for task, takes in self.takes.items():
@@ -145,7 +146,6 @@ class StateRules:
         begun = self.by["begin_offer"] + self.by["begin_state_save"]
         self.offered = grouped(begun, "taker", "task", "step")
         self.takes = grouped(self.by["take"], "task")
-        self.late = {(each.taker, each.task) for each in self.by["begin_late_save"]}
 
     def check(self, *arguments):
         self.run.verdict.check("state", *arguments)
@@ -173,11 +173,13 @@ class StateRules:
         floors, has_finished = [], set()
         for each in records:
             if each.what == "begin_done":
-                has_finished.add(each.taker)
+                has_finished.add(each.process)
             elif each.what != "restore":
-                floors += [each] * (getattr(each, "taker", None) not in has_finished)
-            elif each.taker in has_finished:
-                self.check("a save after the result is discarded", each.step == STEP_NONE, each)
+                floors += [each] * (each.process not in has_finished)
+            elif each.process in has_finished:
+                on_disk = self.run.has_disk(each.job) and each.step <= self.run.STEPS
+                is_gone = each.step == STEP_NONE or on_disk
+                self.check("a save after the result is discarded", is_gone, each)
             else:
                 floors = self.check_age(each, floors)
 
