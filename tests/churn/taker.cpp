@@ -151,11 +151,13 @@ class Taker {
   }
 
   void work(MPI_Count task) {
+    const bool is_hurried = access((option("records", ".") + "/hurry").c_str(), F_OK) == 0;
+    const double pace = is_hurried && task < tasks_ * 9 / 10 ? 0 : number("pace", 0);
     if (restore(task) < 0) mark_ = {.task = task, .rank = rank_};
     while (mark_.step < steps_) {
       advance();
-      if (pace_ > 0) use_windows();
-      sleep_for(pace_);
+      if (pace > 0) use_windows();
+      sleep_for(pace);
       if (!all_choose(5)) {
         keep("offer", MPIX_State_offer);
         continue;
@@ -185,7 +187,6 @@ class Taker {
   std::string name_;
   MPI_Count tasks_ = static_cast<MPI_Count>(number("tasks", 10));
   long long steps_ = static_cast<long long>(number("steps", 10));
-  double pace_ = number("pace", 0);
 };
 
 }  // namespace

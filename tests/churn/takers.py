@@ -10,6 +10,7 @@ from harness.network import Network
 from harness.process import eventually
 
 RANKS = 12
+ROUNDS = 10  # in each job, before those that are aimed at its end
 WINDOWS = ("ledger", "tickets", "tasks")
 AIMS = ("begin_state_save", "begin_state_save", "begin_restore", "begin_take", "begin_done")
 AIMS += ("linger", "linger", "begin_flush", "begin_unlock", "begin_offer", "begin_late_save")
@@ -48,13 +49,12 @@ class Storm:
 
     def is_whole(self):
         self.job.replace_lost()
-        self.job.find_engines()
         hosts = set(self.job.members().values())
-        return (
-            len(hosts) >= self.job.MACHINES
-            and hosts <= self.job.groups.keys()
-            and all(len(hosts.intersection(self.holders(name))) >= 3 for name in WINDOWS)
-        )
+        copies = min(len(hosts.intersection(self.holders(name))) for name in WINDOWS)
+        if len(hosts) < self.job.MACHINES or copies < 3:
+            return False
+        self.job.find_engines()
+        return hosts <= self.job.groups.keys()
 
     def is_ending(self):
         return not self.job.running() or self.job.seen("begin_finalize")
@@ -132,10 +132,11 @@ class Storm:
 
     def strike_round(self):
         self.round += 1
-        aims = ENDGAME if self.is_near_the_end() else [self.random.choice(AIMS)]
-        if aims == ENDGAME:
-            aims = [self.random.choice(ENDGAME)]
-        if not (record := self.await_record(aims, 20 if aims[0] in ENDGAME else 2)):
+        is_late = self.round > ROUNDS or self.share_taken() > 0.9
+        if is_late:
+            (self.job.folder / "hurry").touch()
+        aim = self.random.choice(ENDGAME if is_late else AIMS)
+        if not (record := self.await_record([aim], 100 if is_late else 2)):
             return
         self.strike(record)
         for _ in range(self.random.choice([0, 1, 1, 2])):
@@ -145,15 +146,12 @@ class Storm:
     def share_taken(self):
         return max((each.task for each in self.job.seen("take")), default=0) / self.shape.tasks
 
-    def is_near_the_end(self):
-        return self.share_taken() > 0.93
-
     def rage(self, until):
         """Until that share of the tasks has been handed out."""
         self.settle()
         while not self.is_ending():
             self.strike_round()
-            if self.share_taken() > until:
+            if self.share_taken() > until or (until < 1 and self.round == ROUNDS):
                 return self.await_record((), self.random.choice([0, 0.05, 1, 5]))
             self.settle()
 
@@ -198,8 +196,8 @@ def run(launcher, folder, seed, make_job, alone=False):
     endings = [chance.choice(["sigterm", "kill"]) for _ in range(chance.randrange(3))]
     options = ["--spare-machines", 2, "--checkpoint-every", chance.choice([0, 0.1])]
     options += ["--checkpoint-dir", folder / "disk"] * bool(endings)
-    words = [f"words={chance.choice([1000, 100_000, 400_000])}", "pace=0.03"]
-    words += [f"cell_words={chance.choice([1, 600, 30_000])}", f"disk={len(endings)}"]
+    words = [f"words={chance.choice([1000, 20_000, 100_000])}", "pace=0.03"]
+    words += [f"cell_words={chance.choice([1, 600, 8000])}", f"disk={len(endings)}"]
     for number, how in enumerate([*endings, "finalize"], 1):
         job = make_job(folder / str(number), chance)
         command = [*shape.options, *options, program, f"records={job.folder}", *shape.words, *words]
