@@ -111,10 +111,10 @@ class Ledger {
     }
     log_.note("begin_write", {{"serial", serial_}}, wall_clock(), cells);
     for (const long long cell : cells) {
-      const int error = cell == 0 ? MPI_Accumulate(&kOne, 1, MPI_INT64_T, 0, 0, 1, MPI_INT64_T,
-                                                   MPI_SUM, win_)
-                                  : MPI_Put(stamp_.data(), cell_words_, MPI_INT64_T, 0,
-                                            cell * cell_words_, cell_words_, MPI_INT64_T, win_);
+      const int error =
+          cell == 0 ? MPI_Accumulate(&kOne, 1, MPI_INT64_T, 0, 0, 1, MPI_INT64_T, MPI_SUM, win_)
+                    : MPI_Put(stamp_.data(), cell_words_, MPI_INT64_T, 0, cell * cell_words_,
+                              cell_words_, MPI_INT64_T, win_);
       if (error != MPI_SUCCESS) return false;
     }
     if (random_() % 40 == 0) {  // long enough for the writes to leave, and a fault to find them

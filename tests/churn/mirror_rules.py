@@ -66,7 +66,9 @@ def applied(epoch, saved, after):
 def reported(after, wanted=lambda flags: not flags & REWRITTEN):
     """The cells that the reports touch, and those that they cover."""
     size, count = after.read.bytes, len(after.read.values) if after.reports else 0
-    spans = [(at, at + n) for each in after.reports for at, n, flags in ranges(each) if wanted(flags)]
+    spans = [
+        (at, at + n) for each in after.reports for at, n, flags in ranges(each) if wanted(flags)
+    ]
     cells = {cell: (cell * size, cell * size + (size if cell else 8)) for cell in range(count)}
     touched = {c for c, (lo, hi) in cells.items() if any(a < hi and lo < b for a, b in spans)}
     covered = {c for c, (lo, hi) in cells.items() if any(a <= lo and hi <= b for a, b in spans)}

@@ -140,5 +140,3 @@ class Hosts(StandIns):
         ends = [each for each in self.seen("job_ended") if each.majority or each.status == 143]
         stayed = {each.seen_by for each in ends} & set(self.members().values())
         return sorted({self.shares[host].wait(check=False).returncode for host in stayed}) or [-1]
-
-

@@ -93,7 +93,9 @@ class Run:
                     if each.host in fault.hosts and each.end > fault.start
                 ]
                 is_early = 3.9 < min(times, default=0) < 5.5
-                check("a lone silent machine or domain is expelled after 4 s", is_early, fault, times)
+                check(
+                    "a lone silent machine or domain is expelled after 4 s", is_early, fault, times
+                )
 
     def is_over(self, record):
         ends = [each for each in self.by["job_ended"] if each.majority]
@@ -117,7 +119,9 @@ class Run:
                 if not faults or self.is_disturbed(call):
                     continue
                 if len(self.rounds[call.job, faults[0].round]) > 1:
-                    self.verdict.count("calls that waited over 6 s, with several faults", seconds > 6)
+                    self.verdict.count(
+                        "calls that waited over 6 s, with several faults", seconds > 6
+                    )
                     self.verdict.check("bounds", "with several faults, 20 s", seconds < 20, call)
                     continue
                 seconds = call.end - max(call.start, faults[0].end)

@@ -60,7 +60,7 @@ class Storm:
         return not self.job.running() or self.job.seen("begin_finalize")
 
     def settle(self):
-        """Until the faults are over, the machines are replaced, and the windows have three copies."""
+        """Until the faults are over, machines are replaced, and windows have three copies."""
         while self.undo and self.job.running():
             self.await_record((), 0.05)
         for _, undo in self.undo:

@@ -35,7 +35,9 @@ class QueueRules:
 
     def done_before(self, call):
         dones = self.dones[call.task]
-        return [each for each in dones if each.end < call.start and self.lasts_until(each, call.job)]
+        return [
+            each for each in dones if each.end < call.start and self.lasts_until(each, call.job)
+        ]
 
     def check_takes(self):
         for takes in grouped(self.by["take"], "taker").values():
@@ -84,7 +86,9 @@ class QueueRules:
                 continue
             begin = takers[new][0]
             late = [each for each in takers[old] if is_success(each) and each.start > begin.end]
-            self.run.verdict.check("teams", "a former attempt's calls are fenced", not late, late[:1])
+            self.run.verdict.check(
+                "teams", "a former attempt's calls are fenced", not late, late[:1]
+            )
             calls = [e for e in takers[old] if e.what in ("begin_take", "take", "begin_done")]
             first = next((each for each in takers[new] if each.what == "take"), None)
             waited = any(
