@@ -11,7 +11,7 @@ from harness.process import eventually
 
 
 class StandIns(Job):
-    SILENCES = ("freeze", "silence")
+    FAULTS = ("crash", "crash", "crash", "freeze", "freeze", "silence", "silence", "drain")
     STATUSES = {"finalize": [0], "sigterm": [75]}
     MACHINES = 6
 
@@ -78,7 +78,7 @@ class StandIns(Job):
 class Hosts(StandIns):
     """Each has its own mpiexec. With `paired`, two hosts share each failure domain."""
 
-    SILENCES = ("freeze", "cut", "cut", "deaf", "mute")
+    FAULTS = ("crash",) * 4 + ("freeze", "cut", "cut", "deaf", "mute", "pair", "resets")
     STATUSES = {"finalize": [0], "sigterm": [143]}  # each host drains by itself
 
     def __init__(self, launcher, folder, random, net, paired):
@@ -132,8 +132,13 @@ class Hosts(StandIns):
     def cut(self, kind, hosts):
         these = [self.net.addresses.index(host) for host in hosts]
         others = [host for host in self.net.hosts if host not in these]
-        sides = (others, these) if kind == "deaf" else (these, others)
-        self.net.cut(*sides, one_way=kind != "cut")
+        if kind == "resets":
+            self.net.reset_connections(these[0], one_in=30)
+        elif kind == "pair":
+            self.net.cut(these[:1], these[1:])
+        else:
+            sides = (others, these) if kind == "deaf" else (these, others)
+            self.net.cut(*sides, one_way=kind != "cut")
 
     def statuses(self):
         """Of the machines that stayed to the end."""

@@ -11,6 +11,10 @@ HARMLESS_SECONDS = 2
 WINDOW_CALLS = ("open", "draw", "grant", "read", "flush", "unlock", "take", "done", "result")
 
 
+def count_losses(faults):
+    return sum(each.kind not in (*RANK_FAULTS, "drain", "resets") for each in faults)
+
+
 class Run:
     STEPS = 16
 
@@ -66,7 +70,7 @@ class Run:
 
     def had_two_losses(self, save, restore):
         rounds = grouped(self.faults_near(save.job, save.end, restore.end), "round").values()
-        return any(sum(each.kind not in RANK_FAULTS for each in same) > 1 for same in rounds)
+        return any(count_losses(same) > 1 for same in rounds)
 
     def check_teams(self):
         def check(*arguments):
@@ -118,7 +122,7 @@ class Run:
                 faults = self.faults_near(call.job, call.start, call.end, after=1)
                 if not faults or self.is_disturbed(call):
                     continue
-                if len(self.rounds[call.job, faults[0].round]) > 1:
+                if len(self.rounds[call.job, faults[0].round]) > 1 or faults[0].kind == "pair":
                     self.verdict.count(
                         "calls that waited over 6 s, with several faults", seconds > 6
                     )
@@ -142,8 +146,7 @@ def judge(records):
     for fault in run.by["fault"]:
         run.verdict.count(f"faults: {fault.kind}")
     for faults in run.rounds.values():
-        losses = sum(each.kind not in RANK_FAULTS for each in faults)
-        run.verdict.count("rounds with two machine faults", losses > 1)
+        run.verdict.count("rounds with two machine faults", count_losses(faults) > 1)
     for end in run.by["end"]:
         run.verdict.count(f"jobs: {end.how if end.job else 'calm'}")
     for what in "window_placed", "machine_joined", "machine_expelled", "team_waiting":

@@ -11,6 +11,7 @@ from harness.process import eventually
 
 RANKS = 12
 ROUNDS = 10  # in each job, before those that are aimed at its end
+SECONDS = (1.5, 3.7, 4.2, 4.6, 6.5, 9.5)
 WINDOWS = ("ledger", "tickets", "tasks")
 AIMS = ("begin_state_save", "begin_state_save", "begin_restore", "begin_take", "begin_done")
 AIMS += ("linger", "linger", "begin_flush", "begin_unlock", "begin_offer", "begin_late_save")
@@ -24,7 +25,7 @@ class Storm:
         self.job, self.random, self.shape = job, job.random, shape
         self.round = 0
         self.undo = []  # when, and what
-        self.struck = set()
+        self.struck, self.drained = set(), set()
         self.ranks_left = RANKS
 
     def await_record(self, kinds, timeout, wanted=lambda _: True):
@@ -51,7 +52,8 @@ class Storm:
         self.job.replace_lost()
         hosts = set(self.job.members().values())
         copies = min(len(hosts.intersection(self.holders(name))) for name in WINDOWS)
-        if len(hosts) < self.job.MACHINES or copies < 3:
+        self.drained &= hosts
+        if len(hosts) < self.job.MACHINES or copies < 3 or self.drained:
             return False
         self.job.find_engines()
         return hosts <= self.job.groups.keys()
@@ -93,8 +95,13 @@ class Storm:
 
     def strike_machines(self, hosts):
         job, start = self.job, time.time()
-        kind = self.random.choice(["crash"] * len(job.SILENCES) + [*job.SILENCES])
-        seconds = 0 if kind == "crash" else self.random.choice([1.5, 3.7, 4.2, 4.6, 6.5, 9.5])
+        kind = self.random.choice(job.FAULTS)
+        if (kind == "drain" and self.shape.alone) or (kind == "pair" and self.struck):
+            kind = "crash"
+        if kind == "pair":
+            peers = [each for each in self.holders("ledger") if each and each != hosts[0]]
+            hosts = [hosts[0], self.random.choice(peers)]
+        seconds = 0 if kind in ("crash", "drain") else self.random.choice(SECONDS)
         groups = [-job.groups[host] for host in hosts]
 
         def send(number):
@@ -106,6 +113,9 @@ class Storm:
         elif kind == "freeze":
             send(signal.SIGSTOP)
             self.later(seconds, lambda: send(signal.SIGCONT))
+        elif kind == "drain":
+            job.tool("drain", hosts[0], check=False)
+            self.drained.add(hosts[0])
         elif kind == "silence":
             job.tool("fault", "silence", "--machine", hosts[0], "--for", seconds, check=False)
             self.later(seconds, lambda: None)
@@ -158,7 +168,7 @@ class Storm:
 
 def end(storm, how):
     job = storm.job
-    if how == "sigterm":
+    if how == "sigterm" and isinstance(job, Hosts):
         storm.settle()
     start = time.time()
     if storm.is_ending():
