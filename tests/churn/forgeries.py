@@ -164,8 +164,8 @@ def main():
             except StopIteration:
                 continue
             caught[forge] = any(key[1] == promise for key in judge(forged).broken)
-    for forge, is_caught in caught.items():
-        print("caught" if is_caught else "NOT CAUGHT", forge.__name__)
+            print("caught" if caught[forge] else "missed", forge.__name__, flush=True)
+    print("never caught:", [forge.__name__ for forge, is_caught in caught.items() if not is_caught])
     return 0 if all(caught.values()) else 1
 
 
