@@ -141,7 +141,14 @@ def test_an_even_job_names_nobody(mpi, tool, go, case):
 
 
 @pytest.mark.parametrize(
-    "arguments", ["steps", "steps polls=1", "locks target=1", "saves bytes=5e7"], ids=str.strip
+    "arguments",
+    [
+        "steps",
+        pytest.param("steps polls=1", marks=pytest.mark.unsanitized),
+        "locks target=1",
+        "saves bytes=5e7",
+    ],
+    ids=str.strip,
 )
 def test_shares_agree_with_the_programs_own_timers(mpi, tool, go, arguments):
     work = "work=0.1" if "locks" in arguments else "work=0.5"

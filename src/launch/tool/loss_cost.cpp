@@ -36,7 +36,7 @@ void LossCost::add(const std::string& group, const Json& unsaved) {
   const std::uint64_t steps = unsaved.value("steps", std::uint64_t{0});
   Json disk{{"seconds", unsaved.at("since_start")}, {"steps", Json()}, {"saved", false}};
   if (step >= 0 && save.disk_step >= 0) {
-    disk = {{"seconds", std::min(std::max(save.disk_seconds, seconds), job_seconds_)},
+    disk = {{"seconds", std::max(std::min(save.disk_seconds, job_seconds_), seconds)},
             {"steps", steps + std::max<std::int64_t>(step - save.disk_step, 0)},
             {"saved", true}};
   }

@@ -26,7 +26,7 @@ constexpr Time kMostForOthers = 100ms;
 // A rank that is no longer awaited loses its lead after this much waiting for others.
 constexpr Time kLongestLead = 1s;
 // Slower polls have the program's own work between them.
-constexpr Time kLongestIdlePoll = 1us;
+constexpr Time kLongestIdlePoll = 3us;
 constexpr Time kLongestTurn = 100ms;  // of others on its core
 
 wire::TimeAccount* account = nullptr;
