@@ -131,6 +131,20 @@ CASE(stops_after_a_save) {
   while (access("go", F_OK) != 0) sleep_for(0.01);
 }
 
+// Each task saves at once, and then nothing more.
+CASE(tasks) {
+  double field = 0;
+  CHECK_MPI(MPIX_State_protect("field", &field, 1, MPI_DOUBLE));
+  for (int task = 0; access("go", F_OK) != 0; ++task) {
+    const std::string name = "storms/" + std::to_string(task);
+    MPI_Count step = 0;
+    CHECK_MPI(MPIX_State_restore(MPI_COMM_SELF, name.c_str(), &step));
+    CHECK_MPI(MPIX_State_save(MPI_COMM_SELF, name.c_str(), 1));
+    CHECK_MPI(MPIX_Checkpoint_drop(name.c_str()));
+    work();
+  }
+}
+
 CASE(hangs) {
   announce_ready();
   while (me == 0 && access("go", F_OK) != 0) sleep_for(0.01);

@@ -167,3 +167,14 @@ def test_work_that_left_no_save_and_no_witness_gets_only_a_bound(mpi, tool, go):
     report = tool.json("report", job.events)
     assert report["useful_share"] == report["shares"]["computing"]
     assert "up to" in tool("report", job.events).stdout
+
+
+@pytest.mark.parametrize("has_folder", [False, True])
+def test_earlier_tasks_are_unsaved_only_without_a_folder(mpi, tool, go, has_folder):
+    job = mpi.start(PLANTED, "tasks", ranks=1, options=["--checkpoint-dir", "saves"] * has_folder)
+    eventually(lambda: job.events.exists() and len(records(job, "time_spent")) >= 3)
+    status = tool.json("status")
+    share = status["loss_cost"]["on_disk"]["seconds"] / status["seconds"]
+    assert share < 0.8 if has_folder else share >= 1
+    go.touch()
+    job.wait()

@@ -27,6 +27,12 @@ double seconds_of(const timeval& time) {
   return rounded_seconds(time.tv_sec * 1s + time.tv_usec * 1us);
 }
 
+Json unsaved_in(const Standing& standing, const Plan& plan, Time now) {
+  Json unsaved = standing.describe_unsaved(now);
+  unsaved["has_folder"] = !plan.checkpoint_dir.empty() || plan.is_ensemble();
+  return unsaved;
+}
+
 }  // namespace
 
 Json describe_checkpoint(const protocol::CheckpointSnapshot& checkpoint) {
@@ -235,7 +241,8 @@ Json Accountant::describe() {
   Json crews = Json::array();
   for (const auto& [id, world] : worlds_) {
     const Crew crew = crew_of(world, true);
-    if (crew.ranks > 0) crews.emplace_back(crew)["unsaved"] = world.standing.describe_unsaved(now);
+    if (crew.ranks > 0)
+      crews.emplace_back(crew)["unsaved"] = unsaved_in(world.standing, plan_, now);
   }
   LinkTally link;
   for (const protocol::LinkLoad& load : link_lately_) link.add(load);
@@ -268,7 +275,7 @@ Json Accountant::describe_cores() const {
 Json Accountant::describe_unsaved(Time now) const {
   Json worst;
   for (const auto& [id, world] : worlds_) {
-    Json unsaved = world.standing.describe_unsaved(now);
+    Json unsaved = unsaved_in(world.standing, plan_, now);
     unsaved["group"] = world.group;
     if (worst.is_null() || unsaved.at("seconds") > worst.at("seconds")) worst = std::move(unsaved);
   }

@@ -42,9 +42,12 @@ void Standing::update(const wire::TimeAccount& account, Time now) {
   if (!restored) restored = read_mark(account.restored, now);
   const std::optional<Mark> mark = read_mark(account.saved, now);
   if (!mark || (saved && saved->noted_at >= mark->noted_at)) return;
+  const Time before = saved ? saved->noted_at : since;
   saved = mark;
   if (mark->step < 0) since = mark->taken_at;
-  name = wire::CheckpointName(account.name).text();
+  const std::string last = std::exchange(name, wire::CheckpointName(account.name).text());
+  // A task may have begun and saved between two looks, and then after the last save that was seen.
+  if (name != last && name.find('/') != name.npos) since = std::max(since, before);
 }
 
 Json Standing::describe_unsaved(Time now) const {

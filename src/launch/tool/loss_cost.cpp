@@ -40,7 +40,10 @@ void LossCost::add(const std::string& group, const Json& unsaved) {
             {"steps", steps + std::max<std::int64_t>(step - save.disk_step, 0)},
             {"saved", true}};
   }
-  keep_worse(on_disk_, disk, group);
+  Json of_job = disk;  // without a folder, finished tasks would go too
+  if (!unsaved.value("has_folder", true))
+    of_job["seconds"] = std::max<double>(job_seconds_, disk["seconds"]);
+  keep_worse(on_disk_, of_job, group);
   const bool is_in_memory = step >= 0 && save.copies > 0;
   keep_worse(in_memory_,
              is_in_memory ? Json{{"seconds", seconds}, {"steps", steps}, {"saved", true}} : disk,
