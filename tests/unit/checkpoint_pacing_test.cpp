@@ -74,6 +74,7 @@ TEST(CheckpointPacing, RestoresAheadOfMostRepairsAndThenFinishesThose) {
   for (int seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Story story(seed, 5, 1, {400'000});
+    story.is_incompressible = true;  // since the bytes sent show how many repairs went first
     save_many(story);
     const std::int64_t whole = story.memory();
     story.name = Name::of(std::to_string(79 - seed % 4));

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <numeric>
 
 #include "base/scramble.hpp"
@@ -117,7 +118,8 @@ struct Story : CheckpointWorld {
   static constexpr std::int64_t kUnsaved = 1000;
   static constexpr std::int64_t kMissing = -1;
   bool saves_in_background = false;
-  bool is_incompressible = true;  // so that each copy takes exactly the bytes of its segment
+  // With noise, each copy takes exactly the bytes of its segment. test_unit.py runs both kinds.
+  bool is_incompressible = std::getenv("TEST_COMPRESSIBLE") == nullptr;
   const MachineId machines;
   const Rank ranks_each;
   const std::vector<std::size_t> sizes;

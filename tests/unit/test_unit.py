@@ -18,6 +18,15 @@ def test_unit_tests(mpi, shard):
         mpi.spawn(program, "--gtest_brief=1", env=env).wait(timeout=300)
 
 
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("shard", range(SHARDS))
+def test_checkpoint_stories_with_compressed_copies(mpi, shard):
+    env = {"GTEST_TOTAL_SHARDS": str(SHARDS), "GTEST_SHARD_INDEX": str(shard)}
+    command = mpi.program("unit/unit_tests"), "--gtest_brief=1", "--gtest_filter=Checkpoint*"
+    result = mpi.spawn(*command, env=env | {"TEST_COMPRESSIBLE": "1"}).wait(timeout=300)
+    assert "] 0 tests from" not in result.stdout
+
+
 @KNOWN_ISSUE
 def test_megabytes_that_are_carried_again_and_again_fill_no_path(mpi):
     choice = ["--gtest_also_run_disabled_tests", "--gtest_filter=FullPath.DISABLED_*"]
