@@ -4,6 +4,7 @@
 // "patient": the same, but rank 1 wakes soon, so the read must succeed.
 // "early": in atomic mode, rank 0 calls before rank 1 writes and unlocks. It must read that write.
 // "write": that is rank 1, and rank 0's part must not undo rank 2's write.
+// "write unrelated": the same, and rank 0 makes its call under another lock, which it then unlocks.
 // "control" makes the read a blocking one.
 #include <mpi-ext.h>
 #include <mpi.h>
@@ -71,7 +72,7 @@ static int early_read_holds(void) {
   return seen == 1;
 }
 
-static int write_holds(void) {
+static int write_holds(int locks) {
   MPI_Request request = MPI_REQUEST_NULL;
   if (rank == 2) {
     take_lock(0);
@@ -79,7 +80,9 @@ static int write_holds(void) {
     tell(0);
   } else {
     rank == 1 ? (void)raise(SIGSTOP) : hear(2);
+    if (rank == 0 && locks) take_lock(2);
     MPI_File_iwrite_at_all(joint, 0, &rank, rank == 0, MPI_INT, &request);
+    if (rank == 0 && locks) MPI_Win_unlock(2, win);
     if (rank == 0) kill(sleeper, SIGCONT);
   }
   MPI_Wait(&request, MPI_STATUS_IGNORE);
@@ -104,7 +107,7 @@ int main(int argc, char** argv) {
   MPI_File_open(pair, "record", MPI_MODE_RDWR, MPI_INFO_NULL, &joint);
   if (rank == 1) take_lock(0);
   MPI_Barrier(MPI_COMM_WORLD);
-  const int ok = writes ? write_holds()
+  const int ok = writes ? write_holds(strcmp(argv[argc - 1], "unrelated") == 0)
                  : strcmp(argv[1], "early") == 0
                      ? early_read_holds()
                      : read_holds(strcmp(argv[1], "patient") == 0 && !control);

@@ -145,9 +145,12 @@ static void change_with_mate(MPI_File* file) {
   if (is("group_write") || is("group_all") || is("group_holder_all")) {
     if (is("group_holder_all")) stop_if_due();
     MPI_File_write_at_all(*file, 32L * rank, half, 32, MPI_BYTE, MPI_STATUS_IGNORE);
-  } else if (is("group_iwrite")) {
+  } else if (is("group_iwrite") || is("group_own_lock_iwrite")) {
+    const int locks = rank == kMate && !is("group_iwrite");
+    if (locks) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kNext, 0, win), stop_if_due();
     MPI_File_iwrite_at_all(*file, 32L * rank, half, 32, MPI_BYTE, &request);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
+    if (locks) MPI_Win_unlock(kNext, win);
     stop_if_due();  // its part was refused
   } else if (is("group_close")) {
     if (rank == kHolder) raise(SIGSTOP);

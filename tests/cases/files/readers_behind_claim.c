@@ -47,8 +47,8 @@ int main(int argc, char** argv) {
       if (MPI_Wtime() - before > longest) longest = MPI_Wtime() - before;
     }
     kill(sleeper, SIGCONT);
-    printf("RESULT name=readers_behind_claim ok=%d reads=%ld longest=%.2f\n", ok = reads > 20,
-           reads, longest);
+    printf("RESULT name=readers_behind_claim ok=%d reads=%ld longest=%.2f\n",
+           ok = reads > 20 && longest < 5, reads, longest);
   }
   MPI_File_close(&file);
   MPI_Finalize();

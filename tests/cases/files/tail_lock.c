@@ -18,6 +18,8 @@ static void hung(int signal) {
   _exit(write(1, line, sizeof line - 1) && signal);
 }
 
+static int is_refused(int error) { return alarm(10), error == MPI_ERR_FILE_IN_USE; }
+
 static int write_header(MPI_File file) {
   return MPI_File_write_at(file, 0, "head", 4, MPI_CHAR, MPI_STATUS_IGNORE);
 }
@@ -35,11 +37,10 @@ int main(int argc, char** argv) {
   lseek(fd, control ? 0 : 4096, SEEK_SET);
   if (lockf(fd, F_LOCK, 0) != 0) return 2;
   signal(SIGALRM, hung);
-  alarm(60);
+  alarm(10);  // and again after each refusal
   MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window);
-  int ok = write_header(file) == MPI_ERR_FILE_IN_USE &&
-           MPI_File_set_size(file, 8) == MPI_ERR_FILE_IN_USE &&
-           MPI_File_delete(name, MPI_INFO_NULL) == MPI_ERR_FILE_IN_USE &&
+  int ok = is_refused(write_header(file)) && is_refused(MPI_File_set_size(file, 8)) &&
+           is_refused(MPI_File_delete(name, MPI_INFO_NULL)) &&
            !MPI_File_read_at(file, 0, &records, 1, MPI_INT, MPI_STATUS_IGNORE) &&
            !stat(name, &about) && about.st_size == 0;
   MPI_Win_unlock(0, window);

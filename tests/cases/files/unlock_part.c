@@ -3,6 +3,7 @@
 // another lock, by MPI_Win_lock_all if the last argument is "all", and is never paused.
 //   away       kMate keeps it, and makes no MPI call. The bytes must land without one
 //   lost       it has passed to kNext, whose write must stay. kWriter relies on it, and takes none
+//              unless "unrelated" follows
 //   orphan     the same, and its target's machine has crashed since
 //   recovered  it has passed on, but kMate has unlocked since. The bytes must land
 //   resting    the same, and kMate makes no MPI call for up to 5 s. The unlock must not wait
@@ -16,7 +17,7 @@
 enum { kWriter, kMate, kNext, kTarget };
 
 static const char* scene;
-static int locks_all;
+static int locks_all, takes_unrelated;
 static MPI_Win guarding, unrelated;
 
 static int is(const char* name) { return strcmp(scene, name) == 0; }
@@ -35,7 +36,7 @@ static int write_and_unlock(MPI_File file) {
   await(is("away") ? kMate : kNext);
   if (is("orphan")) cue(kTarget), await(kTarget);
   while (is("resting") && !is_marked("resting")) usleep(1000);
-  const int has_own_lock = is("away") || recovers();
+  const int must_land = is("away") || recovers(), has_own_lock = must_land || takes_unrelated;
   if (has_own_lock) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kNext, 0, unrelated);
   MPI_File_iwrite_at_all(file, 0, "w", 1, MPI_CHAR, &request);
   if (has_own_lock) MPI_Win_unlock(kNext, unrelated);
@@ -43,8 +44,7 @@ static int write_and_unlock(MPI_File file) {
   mark("unlocked");
   if (!is("away")) cue(kMate);
   const int error = MPI_Wait(&request, MPI_STATUS_IGNORE);
-  const int ok =
-      has_own_lock ? !error && found == 'w' && !is_marked("rested") : error && found == 'n';
+  const int ok = must_land ? !error && found == 'w' && !is_marked("rested") : error && found == 'n';
   printf("RESULT name=unlock_part ok=%d found=%d error=%d\n", ok, found, error);
   return ok;
 }
@@ -86,6 +86,7 @@ int main(int argc, char** argv) {
   MPI_Comm pair;
   MPI_File file;
   scene = argv[1], locks_all = strcmp(argv[argc - 1], "all") == 0;
+  takes_unrelated = argc > 2 && strcmp(argv[2], "unrelated") == 0;
   MPI_Init(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);

@@ -1,0 +1,61 @@
+# The tests that changed after 4e57cece
+
+A reader who wrote none of the changes went through `git diff --diff-filter=MDR 4e57cece -- tests`, but for `costs.tsv`.
+The verdicts are model-labelled. They come from reading, except where a run is named.
+
+## Weakened
+
+| Test | What was lost | Now |
+|---|---|---|
+| `guest_part write`, `unlock_part lost`, `lost all` and `orphan`, `late_change group_own_lock_iwrite` (`8d479c77`) | The writer no longer held an unrelated lock, or the scene was removed. With no lock its part is refused whatever became of the guarding lock, so no test showed the lost write below | The old forms are expected failures: `guest_part write unrelated`, `unlock_part lost unrelated` and `late_change group_own_lock_iwrite`. `lost all` and `orphan` have the same cause, and got no twins |
+| `tail_lock` (`8d479c77`) | The refusal is the new rule, but the limit went from 10 s for one call to 60 s for all | Each refusal has 10 s again. It takes 3 |
+| `readers_behind_claim` (`e20b0527`) | It got its 7 s for 21 reads back, and lost the bound of 5 s on one read | It has both |
+| The checkpoints' unit stories (`b3051f5e`) | Their data went from compressible to noise, to keep the exact count of memory. Only three stories still asked for compressible data, and none of those of the folder, the census or the turnover | They run with both kinds, without the sanitizers for the second. All pass with the old data, but the one that needs noise to fill its memory |
+
+**The lost write.** In a nonblocking collective write, rank A guards the file and has lost its lock. Rank B holds an unrelated one, and its part replaces what the next holder wrote.
+All three old forms passed once each on `4e57cece`, and failed ten times of ten after the change. In `unlock_part` the request does give `MPIX_ERR_LOCK_LOST`, but after the bytes have landed.
+[The simpler rule](../files-one-simpler-rule.md) was meant to give up that guard, but also to refuse what it cannot order and change nothing. Here it does neither, and a program that followed the released manual can lose a write.
+B cannot tell within its call whether its own lock is the file's. A fix must either refuse every holder's part in a group of several, or wait for the others' calls again.
+
+## Rightly outdated
+
+| Test | Why, and what it requires now |
+|---|---|
+| `guarded_iwrite`, `rival_iwrites exclusive`, `late_change group_iwrite` | A rank with bytes and no lock is refused beside a holder. `iwrite_unlock` requires that error, that the part changes nothing, and that the blocking call works. `group_iwrite` now shows only that refusal |
+| `iwrite_unlock`, `unlock_behind_parked` (now `unlock_beside_absent`), `beside_iwrites`, `unlock_naps` (removed) | No file lock outlasts a call, so their staging cannot arise. The first three keep their checks and limits. Nothing replaces the fourth, since an unlock does no file work |
+| `queue_behind locked` | It was an expected failure. A holder writes within its call, so its first write is refused |
+| `program_locks tail`, `lustre_tail_lock.sh`, the end of `lustre_late_change.sh` | A guarded change beside a lock to the file's end is refused. They require the error and an unchanged size |
+| `late_change within_endless_*`, those scenes of `lustre_late_change.sh`, `moved_folder_gone`, `the_programs_own_file_lock_keeps_no_holder_waiting` | The same rule. They lock a range, with the same faults and checks |
+| `kept_lock_unmarked.sh` (now `kept_lock_lifted.sh`), `lustre_locks.c` | Nothing uses attributes. The check is the same |
+| `term_kills_packer control` | A step that a signal cuts short must fail, so the control's input ends by itself. The other three scenes are the same |
+| `checkpoint` in `members/test_attempts.py` and `faulty.c` | Members may now save. `state/test_members.py` tests that. The other nine failures stay |
+| The simulator's membership checker | The earlier limit on an expulsion applies only with teams. It allows that limit for any expulsion there, so it does not check the conditions for an early one |
+
+## As strict, or stricter
+
+| Test | Why |
+|---|---|
+| `data_limit`, `drop_after_shrinking`, `drop_keeps`, `never_remade`, `passing_shortage` | Copies of constant bytes would now take no memory, so noise keeps the load. Sizes, limits and the byte that is checked are the same |
+| `churn/job.py` | It keeps the new event `save` apart from the call of that name |
+| `churn/rules.py` | It allows one more cause of a replacement, only in a job that had `SIGTERM`, and only after a death by signal 15 on that rank's host. It matches the host and not the rank, which is a little wide |
+| `python_extension` (`e20b0527`) | Stricter: 1.5 s of wall time for all three forms, and 15 s for the job |
+| `released_spare`, `stale_held`, `empty_machine` (`e20b0527`) | They wait for turns or a state, and for no less time. The checks are the same |
+| `alias_in_write`, `attached_alias`, `handed_tile`, `many_mappings`, `queue_behind` (`e20b0527`) | New scenes. The old ones keep their limits and checks |
+| `cases/open` | Only new scenes were added. Nine older entries left, and must now pass |
+| `late_part`, `unlock_part away`, `recovered` and `resting`, `test_plain_demo.py` | Only comments differ |
+| `test_stalls.py`, `test_joining.py`, `harness/evidence.py` | They pass over the new records of time and restarts, and compare the same events |
+| `test_recipes.py` | It was changed, and changed back |
+| `health/faults.py`, `contract/stagehand.py`, `harness/window.hpp`, `conftest.py`, `preload` | New parameters and fixtures, with the old defaults |
+| `harness/test_cases.py` | It exempts a new program whose test runs all its cases |
+| The other simulator files, `test_storm.py`, `test_fortran.py`, `test_python.py`, `test_lifetime.py`, `test_worlds.py`, the lists of cases | They only grew, or follow a renamed type. Old scenarios draw the same plans |
+
+## New tests that changed after they landed
+
+| Test | Verdict |
+|---|---|
+| `test_the_time_limit_leaves_the_last_save_on_disk` | `9b754a13` **weakened** it, by keeping ranks out of MPI to avoid a real loss. `37de9ed0` fixed that loss and restored the test. `9c2c8df9` keeps them out again for `errors=return`, where the program's own check would fail. So no test has a rank answer a peer's `SIGTERM` with `MPI_Abort`, which that commit fixed. `fatal` meets the race only by chance |
+| `engine/test_compression.py` (`fa34f2a7`) | The staging was wrong: a burst of 64 KiB made the path fast for a strip. The assertions are the same. A slow path with such bursts may stay uncompressed, and has no test |
+| `test_a_thin_link` (`6143d352`) | It gained a rate. At 5 Mbit/s it sends more, and accepts any text about the link, where it required "is full" |
+| `test_shares_agree_with_the_programs_own_timers`, `test_hosts_that_share_no_folder…` | The same bounds, on shared cores and on more hosts |
+| The simulator's mirror checker (`a6ef163c`) | Stricter: it excuses a window only if its name was lost too |
+| The teams' and mirrors' other tests | Additions, formatting, and one message's wording |
