@@ -38,7 +38,7 @@ subroutine with_header()
   implicit none
   include 'mpif.h'
   integer(MPI_ADDRESS_KIND), parameter :: bytes = 8, second = 4
-  integer, volatile :: ten = 10
+  integer, save :: ten = 10
   integer :: win, ierr
   call MPIX_Win_open('total', bytes, 1, MPI_INFO_NULL, win, ierr)
   call MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win, ierr)

@@ -2,11 +2,17 @@
 program teams
   use mpi_f08
   implicit none
+  interface
+    subroutine raise(signal) bind(C)
+      use, intrinsic :: iso_c_binding, only: c_int
+      integer(c_int), value :: signal
+    end subroutine
+  end interface
   integer :: team, count, attempt
 
   call MPI_Init()
   call MPIX_Team_info(team=team, teams=count, attempt=attempt)
-  if (team == 1 .and. attempt == 1) call kill(getpid(), 9)
+  if (team == 1 .and. attempt == 1) call raise(9)
   call with_module([team, count, attempt])
   call with_header([team, count, attempt])
   print '(3(i0, :, 1x))', team, count, attempt
