@@ -45,6 +45,11 @@ So the gain of rounds in processor time is sure, and their gain in rate is not. 
 
 With saves every 5 s, the release did 291 steps a second that count and this form 422, in one run each.
 
+## What it costs elsewhere
+
+Sixteen rows of the benchmark ran five times in turn on an idle host of 32 cores, before and after all of this, compression included. The medians' ratios were 0.94 to 1.20.
+The lowest were the halo within a machine (0.94), at 32/2 and with four ranks to a core (0.95), and the ensemble at 32/2 (0.97). Only the last lay below the earlier runs' range, by 1%. Runs of one row differed by up to a half, so a cost of 5% would not show.
+
 ## What stands in the way
 
 - **The engine is a second process.** It costs 300 µs for a step, where the bound spends 150 in the kernel. At 85% a step may cost 1,510 µs, which leaves 80 beyond the bound and the engine's extra 150.
