@@ -154,6 +154,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 
 | Entry | Subject |
 |---|---|
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size beside its limit, as of 0.5.0 |
 | [time-accounts](time-accounts.md) | Counting where a run's time goes, naming who holds it up, and what that costs |
 | [05-baseline](05-baseline.md) | The first commit that did the whole job |
 | [benchmark-fairness](benchmark-fairness.md) | Configuring the other MPIs fairly |
@@ -183,6 +184,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [fault-tests](fault-tests.md) | How fault tests order their steps |
 | [fault-runs](fault-runs.md) | Early runs of those tests |
 | [chance-in-tests](chance-in-tests.md) | Tests that failed by chance |
+| [points-and-delays](points-and-delays.md) | Holding threads at named points, seeded delays, and a shorter CI |
 | [reaped_state](bugs/reaped_state.md) | A dead process passed for alive in a test |
 | [unit_shard_limit](bugs/unit_shard_limit.md) | A shard of the unit tests ran past its limit |
 | [shared-cores](shared-cores.md) | Letting tests that mostly wait share cores |
@@ -908,5 +910,6 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | Fortran | [sizeof-in-header](paths/sizeof-in-header.patch) | `MPI_SIZEOF` in `mpif.h` | [bugs/fortran-missing-names](bugs/fortran-missing-names.md) |
 | Window memory | [shared-freed-room](paths/shared-freed-room.patch) | One list of freed room for a machine | [bugs/file_limit_leaders](bugs/file_limit_leaders.md) |
 | Files | [disputed-sharers](paths/disputed-sharers.patch) | Refusing the next holder's change after a shared lock's target is lost | [bugs/unordered_changes](bugs/unordered_changes.md) |
+| Epochs | [late-unlocks](paths/late-unlocks.patch) | The example collects its unlocks after it has computed | [rounds](rounds.md) |
 | Measurements | [counting-switch](paths/counting-switch.patch) | A switch for the counting of time, and a benchmark that uses it | [time-accounts](time-accounts.md) |
 | Network | [one_way_black_hole](paths/one_way_black_hole.txt) | A case that shows its bug only at some rates | [bugs/one_way_black_hole](bugs/one_way_black_hole.md) |

@@ -115,7 +115,8 @@ CASE(a_save_that_was_lost_is_not_taken_for_none) {
     if (me == holder) pause();
   }
   for (const int holder : {0, ranks / 2})
-    CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_INT, holder, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE), MPIX_ERR_PROC_FAILED);
+    CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_INT, holder, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE),
+                MPIX_ERR_PROC_FAILED);
   CHECK_EQ(restore("run", MPI_COMM_SELF), MPIX_STEP_LOST);
   CHECK_EQ(restore("other", MPI_COMM_SELF), MPIX_STEP_NONE);
   model.check(1);
