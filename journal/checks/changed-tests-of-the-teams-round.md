@@ -1,6 +1,6 @@
 # The tests that changed after 4e57cece
 
-A reader who wrote none of the changes went through `git diff --diff-filter=MDR 4e57cece -- tests`, but for `costs.tsv`.
+A reader who wrote none of the changes went through `git diff --diff-filter=MDR 4e57cece -- tests` up to `cf7e4c8c`, but for `costs.tsv`.
 The verdicts are model-labelled. They come from reading, except where a run is named.
 
 ## Weakened
@@ -37,6 +37,7 @@ B cannot tell within its call whether its own lock is the file's. A fix must eit
 |---|---|
 | `data_limit`, `drop_after_shrinking`, `drop_keeps`, `never_remade`, `passing_shortage` | Copies of constant bytes would now take no memory, so noise keeps the load. Sizes, limits and the byte that is checked are the same |
 | `churn/job.py` | It keeps the new event `save` apart from the call of that name |
+| `churn/run.py`, `log.hpp` | They gained loads and fields for the new records |
 | `churn/rules.py` | It allows one more cause of a replacement, only in a job that had `SIGTERM`, and only after a death by signal 15 on that rank's host. It matches the host and not the rank, which is a little wide |
 | `python_extension` (`e20b0527`) | Stricter: 1.5 s of wall time for all three forms, and 15 s for the job |
 | `released_spare`, `stale_held`, `empty_machine` (`e20b0527`) | They wait for turns or a state, and for no less time. The checks are the same |
@@ -56,6 +57,9 @@ B cannot tell within its call whether its own lock is the file's. A fix must eit
 | `test_the_time_limit_leaves_the_last_save_on_disk` | `9b754a13` **weakened** it, by keeping ranks out of MPI to avoid a real loss. `37de9ed0` fixed that loss and restored the test. `9c2c8df9` keeps them out again for `errors=return`, where the program's own check would fail. So no test has a rank answer a peer's `SIGTERM` with `MPI_Abort`, which that commit fixed. `fatal` meets the race only by chance |
 | `engine/test_compression.py` (`fa34f2a7`) | The staging was wrong: a burst of 64 KiB made the path fast for a strip. The assertions are the same. A slow path with such bursts may stay uncompressed, and has no test |
 | `test_a_thin_link` (`6143d352`) | It gained a rate. At 5 Mbit/s it sends more, and accepts any text about the link, where it required "is full" |
-| `test_shares_agree_with_the_programs_own_timers`, `test_hosts_that_share_no_folder…` | The same bounds, on shared cores and on more hosts |
+| `test_shares_agree_with_the_programs_own_timers`, `test_hosts_that_share_no_folder…` | The same bounds, on shared cores and on more hosts. `d9f48cdd` took `steps polls=1` out of the sanitized pass, and does not say why |
 | The simulator's mirror checker (`a6ef163c`) | Stricter: it excuses a window only if its name was lost too |
+| `fortran/teams.f90`, `mirrored.f90` | The same kill and checks, in a form that flang takes |
 | The teams' and mirrors' other tests | Additions, formatting, and one message's wording |
+
+**Runs.** The scenes of `guest_part` but for its control, those of `unlock_part`, the two nonblocking ones of `late_change`, `tail_lock`, `readers_behind_claim` and the stories with compressible data each ran ten times, with the same result every time. None ran under the delays or the sanitizers.
