@@ -247,6 +247,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [chance-members-and-signals](checks/chance-members-and-signals.md) | Failures by chance in the tests of members and signals |
 | [margins-of-links](checks/margins-of-links.md) | Failures by chance: the margins of links, machines and health |
 | [first-users-of-teams](checks/first-users-of-teams.md) | A first user's trials of teams, State and queues |
+| [teams-and-queues-recorded](checks/teams-and-queues-recorded.md) | Teams, State, mirrored windows and queues, recorded under faults |
 | [testers-of-the-fifth-landing](checks/testers-of-the-fifth-landing.md) | Testers of the fifth landing |
 | [changed-tests-of-the-teams-round](checks/changed-tests-of-the-teams-round.md) | A second reader's verdict on each test that changed after `4e57cece` |
 
