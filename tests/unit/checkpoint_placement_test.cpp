@@ -22,6 +22,31 @@ TEST(CheckpointPlacement, OutlivesOneNamedDomainAfterAnother) {
   }
 }
 
+TEST(CheckpointPlacement, RepairsIntoAnotherDomainWhereverTheRestoreIs) {
+  for (int seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, 6, 1, {1'000'000}, nullptr, {"a", "a", "a", "b", "b", "b"});
+    story.has_slow_paths = false;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    ASSERT_EQ(story.memory(3), story.bytes());
+    story.stores_work = false;
+    story.crash(0);
+    story.run();
+    const ModelCall& restore = story.restore(4 + seed % 2);
+    story.run();
+    story.stores_work = true;
+    const auto is_said_whole = [&] {
+      const auto shown = story.status();
+      return shown.size() == 1 && shown[0].copies == 2;
+    };
+    ASSERT_FALSE(is_said_whole());
+    while (!is_said_whole()) ASSERT_TRUE(story.step());
+    ASSERT_EQ(story.memory(1) + story.memory(2), story.bytes());
+    ASSERT_EQ(story.finish(restore), Outcome::kDone);
+    EXPECT_EQ(story.settled_step(), 1);
+  }
+}
+
 TEST(CheckpointPlacement, KnowsWhichLossesCanTakeAWholeList) {
   for (int seed = 0; seed < 400; ++seed) {
     std::mt19937 random(seed);

@@ -360,14 +360,14 @@ const Registrar::Call* Registrar::waiting_restore() {
 }
 
 // A lost copy is best made again where a restore is about to need it, so that its bytes cross the
-// network once.
+// network once. But it counts as the second copy, so it must lie as far from the first as any.
 std::optional<StoreId> Registrar::home_for(const Call* restore, std::uint32_t segment) const {
   const Segment& listed = list_.segments[segment];
   if (restore == nullptr || listed.surviving(post_) != 1) return std::nullopt;
   const StoreId home = restore->members.at(segment).store;
   const StoreId holder = listed.copies[listed.copies[0].survives(post_) ? 0 : 1].store;
-  const bool suits = home.machine != holder.machine && !full_.contains(home.machine) &&
-                     post_.layout.is_prompt(home) && !post_.layout.is_draining(home);
+  const bool suits = !full_.contains(home.machine) && post_.layout.is_fittest(holder, home) &&
+                     !post_.layout.is_draining(home);
   return suits ? std::optional(home) : std::nullopt;
 }
 
