@@ -64,6 +64,20 @@ Two things keep that condition from flickering. No paced save follows the last o
 
 Slurm signals the ranks too, so sparing them in the engine is not enough. Ignoring `SIGTERM` outright would make `kill PID` do nothing. So the handler waits up to a second to see whether the job has had it too.
 
+## Two faults found by reading
+
+**A restore as the repair ignored failure domains.** The lost copy went to the restoring rank's store if that was on any other machine, so both copies could lie in one rack and be announced as two. The home must now be among the fittest, like any partner. Nothing is given up, since the next review moved such a copy anyway.
+
+**One debt for each rank.** A rank that offered two names in turn answered `tidelock save` and `SIGTERM` with one of them. The debt is now kept for each name, and a name that is asked for waits for the other's save. The hard part is that no call ends a name.
+
+| Option | Verdict |
+|---|---|
+| Wait for every name ever offered | A finished spin-up would use up every grace |
+| Count the other names' meetings | With slow steps that takes minutes, and a name's first meetings come in a burst |
+| **A name lapses when another meets and it is overdue by the pace of both** | A rank that hangs keeps its debts. A name that was just given up costs about 5 s |
+
+Two gaps remain, and both close at the name's next meeting. A name that is offered seldom has no pace until its second offer. And the end of a task lapses all of a rank's names, since the rank may then wait in `MPIX_Queue_take` and offer nothing.
+
 ## A model from elsewhere
 
 MITgcm's barotropic gyre, with 4 ranks and 3,000 steps, ran as a member on six stand-in machines. It had 11 calls of `_protect`, one `_restore` and one `_offer`, through `mpif.h`. Two machines were killed, and the attempts went on from steps 941 and 1,419. The final `U`, `Eta` and pickup files had the same bytes as a run without losses. That was one run.

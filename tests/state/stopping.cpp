@@ -1,5 +1,6 @@
 // Runs until it is stopped. With `queue=1`, the first three tasks take one step each, and the
-// others never end. With `hang=1`, it makes no offer after the tenth.
+// others never end. With `hang=1`, it makes no offer after the tenth. With `also=N`, the first N
+// steps are offered under a second name too.
 #include <csignal>
 
 #include "state/model.hpp"
@@ -18,6 +19,7 @@ void run(Model& model, const std::string& name, bool is_endless) {
     sleep_for(0.01);
     barrier();
     MPIX_State_offer(MPI_COMM_WORLD, name.c_str(), step);
+    if (offers <= number("also", 0)) MPIX_State_offer(MPI_COMM_WORLD, "surge", step);
     if (offers != 10) continue;
     barrier();
     printf("%s runs in process %d\n", name.c_str(), getpid());

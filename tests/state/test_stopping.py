@@ -54,6 +54,20 @@ def test_the_command_names_a_program_that_makes_no_offer(mpi, start):
     assert result.returncode == 1 and 'no offer of "tide"' in result.stderr
 
 
+def test_the_command_saves_every_name_of_a_rank(mpi, start):
+    job = start("also=1000000", has_folder=False)
+    assert Tool(mpi)("save").stdout == 'saved, or finished meanwhile: "surge", "tide"\n'
+    eventually(lambda: {save["name"] for save in events(job, "save")} == {"surge", "tide"})
+
+
+@pytest.mark.parametrize("also, names", [(1000000, {"surge", "tide"}), (1, {"tide"})])
+def test_sigterm_saves_the_names_that_are_still_offered(start, also, names):
+    job = start(f"also={also}", options=["--grace", 1000])
+    result = terminate(job)
+    assert result.returncode == 75 and "not written" not in result.stderr, str(result)
+    assert {save["name"] for save in events(job, "save")} == names
+
+
 @pytest.mark.parametrize("to_all", [False, True], ids=["mpiexec", "every process"])
 def test_sigterm_saves_and_a_later_job_goes_on(start, to_all):
     job = start(f"handler={int(not to_all)}", options=["--grace", 1000])

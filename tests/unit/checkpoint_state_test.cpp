@@ -208,5 +208,23 @@ TEST(CheckpointPacer, IsAnsweredOnlyByASaveThatBeganAfterItAsked) {
   EXPECT_EQ(pacer.advise(0, {}, 0s), 60s);
 }
 
+TEST(CheckpointPacer, WaitsForEachNameAsLongAsItsOwnPaceSuggests) {
+  Pacer pacer(60s, 0s, [](std::size_t) { return true; });
+  const Name often = Name::of("often");
+  for (const Time now : {0s, 10s}) pacer.advise(0, {}, now, Name::of("seldom"));
+  pacer.advise(0, {}, 10s, often);
+  pacer.ask_all(false);
+  pacer.save_began(0, often);
+  pacer.save_ended(0, true, often);
+  for (Time now = 11s; now < 40s; now += 1s) {
+    EXPECT_EQ(pacer.advise(0, {}, now, often), 60s);
+    EXPECT_EQ(pacer.owes_save(0), now <= 33s);
+  }
+  EXPECT_FALSE(pacer.advise(0, {}, 40s, Name::of("seldom")));
+  EXPECT_EQ(pacer.debts().size(), 1);
+  pacer.enlist(0);
+  EXPECT_TRUE(pacer.debts().empty());
+}
+
 }  // namespace
 }  // namespace tidelock::protocol::checkpoint

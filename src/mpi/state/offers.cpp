@@ -161,8 +161,9 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
           {.call = fresh_contexts(1), .task = Task::kAdvise, .name = series.name, .offer = offer})
           .await(nullptr)
           .interval_ns);
-  const bool saves_all = advice == 0s;
-  if (saves_all && offers.save) checkpoint::await_results_of_saves(offers.save->name());
+  // A name that is asked for does not give way to another, which might always meet just before it.
+  if (offers.save && (advice == 0s || (advice < 0s && offers.save->name() != series.name)))
+    checkpoint::await_results_of_saves(offers.save->name());
   const Vote vote = collective::allreduce_value(
       comm,
       Vote{series.name, step, now - series.met_at, now - series.saved_at, advice, true, advice < 0s,
@@ -181,11 +182,10 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
   series.met_at = read_clock();
 }
 
-// Only a name that was offered last can have left the engine expecting a save.
+// After a task that was offered, the engine expects no save until the next meeting.
 void end_series(std::string_view name) {
   const auto ends = [&](const auto& each) {
-    const std::list<Series>& series = each.second.series;
-    return !series.empty() && series.front().name.text() == name;
+    return std::ranges::count(each.second.series, Name::of(name), &Series::name) > 0;
   };
   if (std::ranges::any_of(by_comm, ends)) note_nothing_to_save();
 }

@@ -1,5 +1,6 @@
 #include "protocol/checkpoint/pacer.hpp"
 
+#include <algorithm>
 #include <cmath>
 
 namespace tidelock::protocol::checkpoint {
@@ -13,7 +14,9 @@ constexpr Seconds kLongest = 600s;
 constexpr Seconds kCalmBefore = 3600s;
 // Losses are counted as if the job were this much older, so that an early one is no storm.
 constexpr Seconds kHeadStart = 60s;
-constexpr Time kPlaceKeptFor = 5s;  // in the line for memory
+constexpr Time kPlaceKeptFor = 5s;       // in the line for memory
+constexpr Time kLapsesAfter = 3s;        // beyond two gaps between meetings
+constexpr std::size_t kMostNames = 256;  // of a rank, before lapsed ones are forgotten
 constexpr Time kNever = 1000h;
 // The cost of a first save is guessed.
 constexpr Seconds kPerSave = 2ms;
@@ -31,8 +34,27 @@ void Pacer::enlist(Rank rank) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
   saver.is_enlisted = true;
-  saver.offers = saver.is_asked = saver.is_answering = false;
+  saver.offers = saver.is_asked = false;
+  for (Series& each : saver.series) each.has_lapsed = true;
   saver.reserved = 0;
+}
+
+// No call says that a name has had its last offer. It lapses when others go on meeting without it,
+// so a rank that hangs keeps all its debts.
+Pacer::Series& Pacer::note_meeting(Saver& saver, const wire::CheckpointName& name, Time now) {
+  std::vector<Series>& all = saver.series;
+  auto own = std::ranges::find(all, name, &Series::name);
+  if (own == all.end()) {
+    if (all.size() >= kMostNames) std::erase_if(all, std::mem_fn(&Series::has_lapsed));
+    own = all.insert(all.end(), {.name = name, .met_at = now});
+  }
+  own->gap = now - std::exchange(own->met_at, now);
+  own->has_lapsed = false;
+  own->has_met = true;
+  own->is_asked |= saver.is_asked;
+  for (Series& each : all)
+    each.has_lapsed |= now - each.met_at > 2 * std::max(each.gap, own->gap) + kLapsesAfter;
+  return *own;
 }
 
 // Young's interval, for the losses that strike the rank's own group.
@@ -41,9 +63,7 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
   if (!std::exchange(saver.offers, true) && is_over_) ask(saver);
-  saver.has_met = true;
-  saver.name = name;
-  if (saver.is_asked) return std::nullopt;
+  if (note_meeting(saver, name, now).is_asked) return std::nullopt;
   if (is_over_) return kNever;
   if (fixed_ >= 0s) return fixed_;
   const Seconds age = now - began_;
@@ -97,10 +117,11 @@ void Pacer::release(Rank rank) {
   if (const auto found = savers_.find(rank); found != savers_.end()) found->second.reserved = 0;
 }
 
-void Pacer::save_began(Rank rank) {
+void Pacer::save_began(Rank rank, const wire::CheckpointName& name) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
-  saver.is_answering = saver.is_asked;
+  const auto series = std::ranges::find(saver.series, name, &Series::name);
+  if (series != saver.series.end()) series->is_answering = series->is_asked;
   saver.work = {};
 }
 
@@ -109,14 +130,16 @@ void Pacer::note_work(Rank rank, Time spent) {
   if (const auto found = savers_.find(rank); found != savers_.end()) found->second.work += spent;
 }
 
-void Pacer::save_ended(Rank rank, bool is_done) {
+void Pacer::save_ended(Rank rank, bool is_done, const wire::CheckpointName& name) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
   saver.reserved = 0;
-  const bool has_answered = std::exchange(saver.is_answering, false);
+  const auto series = std::ranges::find(saver.series, name, &Series::name);
+  const bool has_answered =
+      series != saver.series.end() && std::exchange(series->is_answering, false);
   if (!is_done) return;
   saver.last_work = saver.work;
-  if (has_answered) saver.is_asked = false;
+  if (has_answered) saver.is_asked = series->is_asked = false;
 }
 
 void Pacer::rank_ended(Rank rank) {
@@ -132,7 +155,10 @@ bool Pacer::offers(Rank rank) {
 
 void Pacer::ask(Saver& saver) {
   saver.is_asked = true;
-  saver.is_answering = saver.has_met = false;
+  for (Series& each : saver.series) {
+    each.is_asked = true;
+    each.is_answering = each.has_met = false;
+  }
 }
 
 void Pacer::ask_to_save(Rank rank) {
@@ -152,7 +178,9 @@ std::vector<Pacer::Debt> Pacer::debts() {
   const std::lock_guard lock(mutex_);
   std::vector<Debt> all;
   for (const auto& [rank, saver] : savers_) {
-    if (saver.is_asked) all.push_back({rank, saver.name, saver.has_met, saver.is_answering});
+    for (const Series& each : saver.series) {
+      if (each.is_owed()) all.push_back({rank, each.name, each.has_met, each.is_answering});
+    }
   }
   return all;
 }
@@ -169,7 +197,8 @@ std::vector<Rank> Pacer::enlisted() {
 bool Pacer::owes_save(Rank rank) {
   const std::lock_guard lock(mutex_);
   const auto found = savers_.find(rank);
-  return found != savers_.end() && found->second.is_asked;
+  return found != savers_.end() &&
+         (found->second.is_asked || std::ranges::any_of(found->second.series, &Series::is_owed));
 }
 
 }  // namespace tidelock::protocol::checkpoint

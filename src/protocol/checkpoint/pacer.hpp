@@ -20,8 +20,8 @@ class Pacer {
   // A save that a rank has been asked for.
   struct Debt {
     Rank rank = 0;
-    wire::CheckpointName name;  // that it last offered
-    bool has_met = false;       // since it was asked
+    wire::CheckpointName name;
+    bool has_met = false;  // since it was asked
     bool is_saving = false;
   };
 
@@ -41,16 +41,17 @@ class Pacer {
   // result.
   bool reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer, Time now);
   void release(Rank rank);
-  void save_began(Rank rank);
+  void save_began(Rank rank, const wire::CheckpointName& name = {});
   // The engine has spent this on the rank's store, while the rank was not waiting for it.
   void note_work(Rank rank, Time spent);
-  void save_ended(Rank rank, bool is_done);
+  void save_ended(Rank rank, bool is_done, const wire::CheckpointName& name = {});
   void rank_ended(Rank rank);
 
   bool offers(Rank rank);
-  // Its group saves at its next meeting, and again until a save is done.
+  // Its group saves each name at its next meeting, and again until a save is done.
   void ask_to_save(Rank rank);
-  // False once a save that began after ask_to_save() is done, or the rank has ended.
+  // False once each name that it still offers has a save that began after ask_to_save(), or the
+  // rank has ended.
   bool owes_save(Rank rank);
   // Every rank that offers. After the last time, a rank saves only if it begins to offer.
   void ask_all(bool is_last_time);
@@ -58,13 +59,24 @@ class Pacer {
   std::vector<Rank> enlisted();
 
  private:
+  // A rank's offers of one name.
+  struct Series {
+    wire::CheckpointName name;
+    Time met_at{};
+    Time gap{};               // between its last two meetings
+    bool has_lapsed = false;  // nobody waits for it, unless it meets again
+    bool is_asked = false;
+    bool has_met = false;
+    bool is_answering = false;  // its save began after it was asked
+
+    bool is_owed() const { return is_asked && !has_lapsed; }
+  };
+
   struct Saver {
     bool is_enlisted = false;
     bool offers = false;
-    bool has_met = false;
-    wire::CheckpointName name;
-    bool is_asked = false;
-    bool is_answering = false;  // its save began after it was asked
+    bool is_asked = false;  // and has saved no name since
+    std::vector<Series> series;
     ContextId group = 0;
     std::size_t reserved = 0;
     Time work{};       // for the save that is under way
@@ -79,6 +91,7 @@ class Pacer {
   };
 
   static void ask(Saver& saver);
+  static Series& note_meeting(Saver& saver, const wire::CheckpointName& name, Time now);
 
   const Time fixed_;
   const Time began_;

@@ -220,7 +220,7 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
     pace(turn, rank, *asked);
     return true;
   }
-  if (asked->task == Task::kSave) pacer_->save_began(rank);
+  if (asked->task == Task::kSave) pacer_->save_began(rank, asked->name);
   checkpoint::Window window;
   if (asked->has_window() && asked->window == 0) {
     window = open_arrays(rank, *asked);
@@ -267,7 +267,7 @@ checkpoint::Window CheckpointStores::open_arrays(Rank rank, wire::CheckpointCall
 
 void CheckpointStores::save_ended(const checkpoint::EndedSave& save) {
   const Outcome outcome = save.result.outcome;
-  pacer_->save_ended(save.rank, outcome == Outcome::kDone);
+  pacer_->save_ended(save.rank, outcome == Outcome::kDone, save.name);
   const bool has_failed = outcome == Outcome::kNoMemory && save.was_offered;
   if (!save.is_first_member || (outcome != Outcome::kDone && !has_failed)) return;
   const wire::CheckpointFacts& facts = save.result.facts;
