@@ -83,3 +83,17 @@ On 16 real hosts with two cores each, 1,024 teams printed nothing within 35 s. T
 ## A `SIGTERM` that lost results
 
 Under delays, a job that was stopped just after its first results exited with 75 and left no queue on disk, in 5 runs of 60. Engines counted a window as unwritten only at their next tick, and the launcher ends the job once no engine counts anything. They now count it before the write's answer leaves, and 100 runs of 100 pass.
+
+## A dropped queue left its tasks' checkpoints
+
+A reading of the code found that a new queue could restore an old queue's saves: those of undone tasks, and those whose drops from the disk still waited for the queue's sync. `MPIX_Checkpoint_drop` now drops them before the queue. Takes and stored formats are unchanged.
+
+| Option | Why, or why not |
+|---|---|
+| Await the pending drops before the last task | It misses unfinished queues, and makes the last task wait for the disk |
+| Mark each save with its queue's identity | It changes the format, and forbids saves that are made before the queue |
+| Drop what the queue's bits name | The image on disk may lag behind the saves, and opening a damaged one ends the job |
+| Drop every task's name | Millions of drops |
+| The bits if this job has the queue, and the catalog's names (chosen) | The bits cover memory and writes under way, and the catalog covers earlier jobs |
+
+Still open: a holder asks nobody before it saves, so a save during or after the drop survives. That has a test that is expected to fail. Nor does a drop find a save in memory of a task that nobody took, or the saves of a queue that never reached the folder.

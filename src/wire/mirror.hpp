@@ -18,6 +18,7 @@ enum class MirrorTask : std::uint32_t {
   kAwait,  // opens it once another rank has made it
   kPeek,   // only says whether this job has it
   kLookOnDisk,
+  kListTasks,  // of a queue, whose checkpoints are in the folder. It opens nothing
   kDrop,
   kSync,  // this one goes to the window's own number
 };
@@ -48,13 +49,14 @@ enum class MirrorOutcome : std::uint32_t {
   kNoSpace,
   kFileError,
   kCutOff,  // which the rank finds out by itself
+  kListed,  // one task for kListTasks. Another result follows
 };
 
 struct MirrorResult {
   static constexpr Kind kKind = Kind::kMirrorResult;
   std::uint64_t call = 0;
   MirrorOutcome outcome{};
-  Rank target = 0;  // that was opened
+  Rank target = 0;  // that was opened, or the task that is listed
 };
 
 }  // namespace tidelock::wire

@@ -394,6 +394,37 @@ CASE(a_dropped_queue_has_nothing_left) {
   }
 }
 
+// Saves every task, and drops the queue when it gets the task `at`. Then the name serves again.
+CASE(drops_and_begins_again) {
+  const auto at = static_cast<MPI_Count>(number("at", MPIX_TASK_LAST));
+  protect();
+  for (MPI_Count task = take(); task != MPIX_TASK_LAST; task = take()) {
+    save(task, 5);
+    if (options.contains("syncs")) CHECK_MPI(MPIX_Checkpoint_sync(checkpoint_of(task).c_str()));
+    if (task == at) break;
+    done(task);
+  }
+  if (me == 0) CHECK_MPI(MPIX_Checkpoint_drop(kName));
+  barrier();
+  if (options.contains("saves_late")) save(at, 6);
+  CHECK_EQ(take(), MPIX_TASK_NONE);
+  for (MPI_Count task = take(); task >= 0; task = take()) {
+    printf("task %d from step %d\n", static_cast<int>(task), static_cast<int>(saved_step(task)));
+    done(task);
+  }
+  CHECK_EQ(take(), MPIX_TASK_NONE);
+}
+
+CASE(only_drops) {
+  if (me == 0) CHECK_MPI(MPIX_Checkpoint_drop(kName));
+}
+
+CASE(saves_names) {
+  protect();
+  for (const char* name : {"storms/1", "storms/01", "storms/x", "storms/1/2", "storms2/1"})
+    CHECK_MPI(MPIX_State_save(MPI_COMM_WORLD, name, 5));
+}
+
 CASE(reads_results) {
   for (MPI_Count task = 0; task < tasks(); ++task) printf("result %ld\n", result_of(task));
 }

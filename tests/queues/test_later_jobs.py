@@ -9,6 +9,7 @@ import pytest
 
 from harness.cases import TESTS
 from harness.faults import deliver
+from harness.known_issues import KNOWN_ISSUE, require
 from harness.process import eventually
 from launch.support import Tool
 from queues.support import LAST, PROGRAM, UNFINISHED, await_takes, takes, tasks_taken, teams
@@ -133,3 +134,50 @@ def test_sigterm_keeps_the_results(cued, run, folder):
     assert not deliver(signal.SIGTERM, [job.pid])
     assert job.wait(check=False).returncode == 75
     assert tasks_taken(run("works", "tasks=9").stdout) == Counter([5, 6, 7, 8, LAST])
+
+
+def first_steps(result):
+    return set(re.findall(r"task \d+ from step (.+)", result.stdout))
+
+
+@pytest.mark.parametrize("at", [2, LAST])
+def test_a_new_queue_restores_nothing_of_a_dropped_one(mpi, run, folder, at):
+    assert first_steps(run("drops_and_begins_again", f"at={at}", "syncs=1", ranks=2)) == {"-1"}
+    assert names(mpi, folder) == set()
+
+
+def test_a_dropped_queue_leaves_nothing_in_memory(mpi):
+    result = mpi.run(PROGRAM, "drops_and_begins_again", "at=2", ranks=2, machines=2)
+    assert first_steps(result) == {"-1"}
+
+
+@KNOWN_ISSUE
+def test_a_holder_cannot_save_after_its_queue_is_dropped(mpi):
+    result = mpi.run(PROGRAM, "drops_and_begins_again", "at=2", "saves_late=1", ranks=2)
+    require(first_steps(result) == {"-1"}, result.stdout)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_later_job_drops_the_checkpoints_of_tasks_and_no_others(mpi, run, folder, is_damaged):
+    run("saves_names")
+    run("only_drops")  # of a name that is no queue's
+    everything = names(mpi, folder)
+    assert "storms/1" in everything
+    run("leaves_early", "saves=1", check=False)
+    assert names(mpi, folder) == everything | {"storms/0"}
+    if is_damaged:
+        (image,) = folder.glob("queue-*")
+        image.write_bytes(image.read_bytes()[:100])
+    run("only_drops")
+    assert names(mpi, folder) == everything - {"storms/1"}
+    assert first_steps(run("saves_each_task")) == {"-1"}
+
+
+def test_a_queue_outlasts_the_checkpoints_of_its_tasks(mpi, points, run, folder):
+    run("leaves_early", "after=2", "saves=1", check=False)
+    cleared = points.hold("queue_cleared")
+    job = mpi.start(PROGRAM, "only_drops", machines=3, options=["--checkpoint-dir", folder])
+    cleared.wait()
+    job.kill()
+    assert names(mpi, folder) == set()
+    assert [take.task for take in takes(run("works").stdout)] == [2, 3, LAST]

@@ -45,6 +45,7 @@ void refuse_name_of_window(const Name& name) {
 
 void drop(const Name& name) {
   if (!is_window(name)) check(run_alone({.task = Task::kDrop, .name = name}).outcome, name);
+  clear_queue(std::string(name.text()));
   const MirrorCall of_window(MirrorCall::Task::kDrop, name.text());
   if (of_window.await() != MirrorCall::Outcome::kMissing) of_window.check();
 }

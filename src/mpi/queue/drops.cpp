@@ -1,5 +1,7 @@
 #include "mpi/queue/drops.hpp"
 
+#include <map>
+
 #include "mpi/core/error.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/port/waiting.hpp"
@@ -26,8 +28,22 @@ std::optional<bool> test(CheckpointCall& call) try {
 
 }  // namespace
 
-std::string checkpoint_name(std::string_view queue, protocol::queue::Task task) {
-  return formatted("{}/{}", queue, task);
+// Drops that are under way together share a commit of the catalog.
+void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tasks) {
+  constexpr std::size_t kMostAtOnce = 256;
+  std::map<Name, CheckpointCall> calls;
+  const auto await_all = [&] {
+    for (auto& [name, call] : calls) checkpoint::check(call.await(nullptr).outcome, name);
+    calls.clear();
+  };
+  for (const protocol::queue::Task task : tasks) {
+    const std::string name = checkpoint_name(queue, task);
+    if (name.size() > Name::kLongest) continue;
+    checkpoint::await_results_of_saves(Name::of(name));
+    calls.try_emplace(Name::of(name), request(checkpoint::Task::kDrop, name));
+    if (calls.size() == kMostAtOnce) await_all();
+  }
+  await_all();
 }
 
 void Drops::begin(protocol::queue::Task task) {

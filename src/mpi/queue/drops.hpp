@@ -3,17 +3,20 @@
 #pragma once
 
 #include <list>
+#include <set>
 #include <string>
 
 #include "mpi/checkpoint/checkpoint_call.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/rma/mirror_call.hpp"
-#include "protocol/queue/layout.hpp"
+#include "protocol/queue/checkpoint_names.hpp"
 
 namespace tidelock::mpi::queue {
 
-// Of the checkpoint that belongs to a task.
-std::string checkpoint_name(std::string_view queue, protocol::queue::Task task);
+using protocol::queue::checkpoint_name;
+
+// Drops these tasks' checkpoints from the memory and the folder, and waits for that. Throws Error.
+void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tasks);
 
 class Drops final : message::Task {
  public:

@@ -1,7 +1,6 @@
 #include "mpi/queue/queue.hpp"
 
 #include <boost/scope_exit.hpp>
-#include <charconv>
 #include <cstring>
 
 #include "base/point.hpp"
@@ -85,12 +84,10 @@ void Queue::note_done(Task task, bool is_unseated) {
 
 // A task's holder asks nobody, so that its saves never wait for the queue's host.
 bool Queue::is_stale_name(std::string_view name) {
-  const std::size_t slash = name.rfind('/');
-  const auto found = slash == name.npos ? queues.end() : queues.find(name.substr(0, slash));
-  Task task = -1;
-  std::from_chars(name.begin() + (slash + 1), name.end(), task);
-  if (found == queues.end() || task < 0 || name != checkpoint_name(found->first, task))
-    return false;
+  const auto owner = protocol::queue::owner_of(name);
+  const auto found = owner ? queues.find(owner->queue) : queues.end();
+  if (found == queues.end()) return false;
+  const Task task = owner->task;
   Queue& queue = found->second;
   if (queue.held == task) return queue.has_checkpoint = true, false;
   bool is_stale = false;

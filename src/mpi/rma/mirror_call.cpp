@@ -41,6 +41,7 @@ void MirrorCall::hear(const wire::MirrorResult& result) {
   const auto found = open_calls.find(result.call);
   if (found == open_calls.end() || found->second->outcome_) return;
   MirrorCall& call = *found->second;
+  if (result.outcome == Outcome::kListed) return call.listed_.push_back(result.target);
   if (wire::is_mirror(result.target)) call.target_ = result.target;
   if (call.asked_.task == call.task_ || result.outcome != Outcome::kDone) {
     call.outcome_ = result.outcome;
@@ -66,6 +67,7 @@ void MirrorCall::check() const {
   const std::string_view name = asked_.name.text();
   switch (await()) {
     case Outcome::kDone:
+    case Outcome::kListed:
       return;
     case Outcome::kMissing:
       throw Error(MPIX_ERR_NO_CHECKPOINT, "the job has nothing named '{}'", name);

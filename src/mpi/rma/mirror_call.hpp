@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "wire/mirror.hpp"
 
@@ -29,12 +30,15 @@ class MirrorCall {
   void check() const;
   // That was opened.
   Rank target() const { return *target_; }
+  // By kListTasks.
+  const std::vector<std::int64_t>& listed() const { return listed_; }
 
  private:
   wire::MirrorCall asked_;
   Task task_{};
   std::optional<Rank> target_;
   std::optional<Outcome> outcome_;
+  std::vector<std::int64_t> listed_;
 };
 
 }  // namespace tidelock::mpi::rma

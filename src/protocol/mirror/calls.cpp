@@ -1,6 +1,9 @@
 // What ranks ask about names. A call waits for the placement or the file that it needs.
 #include "protocol/mirror/mirrors.hpp"
 
+#include "protocol/disk/contents.hpp"
+#include "protocol/queue/checkpoint_names.hpp"
+
 namespace tidelock::protocol::mirror {
 
 using Fate = Placement::Fate;
@@ -46,6 +49,8 @@ bool Mirrors::serve(Call& call) {
     call.dropped = window->id;
     call.wish = {name, next, Fate::kDropped};
     return false;
+  } else if (task == MirrorTask::kListTasks && exists) {
+    list_tasks(call, MirrorUse{window->placement.use});
   } else if (exists) {
     open(call, *window);
   } else if (task == MirrorTask::kAwait) {
@@ -68,6 +73,8 @@ bool Mirrors::serve_unplaced(Call& call, Version next) {
     answer(call, MirrorOutcome::kMissing);
   } else if (call.asked.task == MirrorTask::kDrop) {
     call.wish = {name, next, Fate::kDropped};
+  } else if (call.asked.task == MirrorTask::kListTasks) {
+    list_tasks(call, use);
   } else if (!call.asked.accepts(use)) {
     answer(call, MirrorOutcome::kOtherUse);
   } else {
@@ -131,6 +138,28 @@ void Mirrors::look_on_disk(const Call& call) {
       },
       [=, this](const disk::FileError*) {
         answer(call, *is_there ? MirrorOutcome::kDone : MirrorOutcome::kMissing);
+      });
+}
+
+// The catalog tells, since a queue's image may be damaged, or older than its tasks' checkpoints.
+void Mirrors::list_tasks(const Call& call, MirrorUse use) {
+  if (use != MirrorUse::kQueue) return answer(call, MirrorOutcome::kMissing);
+  if (!host_.has_folder()) return answer(call, MirrorOutcome::kDone);
+  const auto tasks = std::make_shared<std::vector<queue::Task>>();
+  host_.on_disk(
+      [=](const Folder& folder) {
+        const disk::Contents contents = disk::read_contents(folder.files);
+        if (contents.is_new()) return;
+        if (!contents.catalog) throw disk::FileError(contents.errors.begin()->second);
+        for (const auto& [name, entry] : contents.catalog->entries) {
+          const auto owner = queue::owner_of(name.text());
+          if (owner && owner->queue == call.asked.name.text()) tasks->push_back(owner->task);
+        }
+      },
+      [=, this](const disk::FileError* error) {
+        for (const queue::Task task : *tasks)
+          answer(call, MirrorOutcome::kListed, static_cast<Rank>(task));
+        answer(call, error == nullptr ? MirrorOutcome::kDone : report(*error));
       });
 }
 

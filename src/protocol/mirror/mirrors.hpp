@@ -104,6 +104,7 @@ class Mirrors final : Post {
   wire::MirrorOutcome report(const disk::FileError& error);
   void list_folder();
   void look_on_disk(const Call& call);
+  void list_tasks(const Call& call, wire::MirrorUse use);
   void finish_drop(const Call& call, const Window& dropped);
   void send_wishes();
 

@@ -92,6 +92,11 @@ std::vector<Task> Survey::to_drop() const {
   return select([](const Masks& masks) { return masks.to_drop & masks.done; });
 }
 
+std::vector<Task> Survey::maybe_saved() const {
+  return select(
+      [](const Masks& masks) { return masks.to_drop | (masks.handed_out & ~masks.done); });
+}
+
 std::vector<Task> Survey::undone_and_offered() const {
   if (!undone_from(0)) return {layout_.last()};
   const Word drawn = header_.drawn >= layout_.tasks ? ~Word{0} : 0;
