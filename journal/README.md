@@ -169,6 +169,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [real-machines-2](real-machines-2.md) | The second set of runs on separate machines, with [a timeline](timeline-1000-machines.png) on 1,000 of them |
 | [real-machines-3](real-machines-3.md) | The third set of runs on separate machines |
 | [real-machines-4](real-machines-4.md) | 65,536 ranks on 500 machines, the full data, and the share of the bound |
+| [teams-on-real-machines](teams-on-real-machines.md) | Teams and queues through real faults on 18 machines, and their launch and restarts on 130 |
 | [processor-quota](processor-quota.md) | What limits the ensemble on one-core machines |
 | [costs-of-fixes](costs-of-fixes.md) | What the fixes since `b96f799d` cost |
 
