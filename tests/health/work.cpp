@@ -5,9 +5,11 @@
 #include <mpi-ext.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cstdio>
 #include <filesystem>
+#include <random>
 #include <string>
 #include <thread>
 #include <vector>
@@ -25,7 +27,8 @@ bool is_slow(int rank) {
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   const std::filesystem::path stop_file = argv[1];
-  const std::vector<char> data(std::stoi(argv[2]));
+  std::vector<char> data(std::stoi(argv[2]));
+  std::ranges::generate(data, std::minstd_rand());  // a link would compress zeros to nothing
   const int bytes = static_cast<int>(data.size());
   const double compute_s = std::stod(argv[3]) / 1e6;
   const bool is_ring = std::string(argv[4]) == "ring";
