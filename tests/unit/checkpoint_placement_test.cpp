@@ -27,6 +27,7 @@ TEST(CheckpointPlacement, RepairsIntoAnotherDomainWhereverTheRestoreIs) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Story story(seed, 6, 1, {1'000'000}, nullptr, {"a", "a", "a", "b", "b", "b"});
     story.has_slow_paths = false;
+    story.is_incompressible = true;  // since the bytes held show where the copies are
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
     ASSERT_EQ(story.memory(3), story.bytes());
     story.stores_work = false;
