@@ -1,4 +1,7 @@
 // Paths that are slow, and not cut.
+#include <algorithm>
+#include <random>
+
 #include "stage.hpp"
 
 using namespace test;
@@ -8,7 +11,9 @@ CASE(long_transfer_on_a_slow_path_is_no_fault) {
   constexpr int kCells = 64 * 1024;
   StagedWindow window(kCells * kCell);
   const bool gets = option("operation", "put") == "get";
-  std::vector<Cell> cells(kCells, 7);
+  std::vector<Cell> cells(kCells);
+  std::ranges::generate(cells, std::mt19937_64());  // which no link can compress
+  cells.back() = 7;
   if (me == holder) {
     cue("throttle");
     const double began = await("throttled");

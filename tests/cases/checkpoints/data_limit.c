@@ -4,7 +4,7 @@
 #include <stdio.h>
 #include <string.h>
 
-#include "noise.h"
+#include "../lib/noise.h"
 
 int main(int argc, char** argv) {
   char* state;

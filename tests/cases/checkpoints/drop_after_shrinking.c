@@ -7,7 +7,7 @@
 #include <string.h>
 #include <unistd.h>
 
-#include "noise.h"
+#include "../lib/noise.h"
 
 static long engine_mib(void) {
   char text[256];

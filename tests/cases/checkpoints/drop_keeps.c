@@ -9,7 +9,7 @@
 #include <string.h>
 #include <unistd.h>
 
-#include "noise.h"
+#include "../lib/noise.h"
 
 /* Of all the processes of this stand-in machine, which is one process group. */
 static long private_mib(void) {

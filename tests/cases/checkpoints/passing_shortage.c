@@ -5,7 +5,7 @@
 #include <string.h>
 #include <unistd.h>
 
-#include "noise.h"
+#include "../lib/noise.h"
 
 int main(int argc, char** argv) {
   int rank;

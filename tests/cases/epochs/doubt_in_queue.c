@@ -7,6 +7,8 @@
 #include <stdlib.h>
 #include <unistd.h>
 
+#include "../lib/noise.h"
+
 static void mark(const char* name) { fclose(fopen(name, "w")); }
 static void await(const char* name) {
   while (access(name, F_OK) != 0) usleep(1000);
@@ -40,6 +42,7 @@ int main(int argc, char** argv) {
   MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &big, &bulk);
   MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
   MPI_Win_set_errhandler(bulk, MPI_ERRORS_RETURN);
+  fill_with_noise(big, bytes);
   MPI_Barrier(MPI_COMM_WORLD);
   const int target = size - 1;
   if (rank == 0) {

@@ -13,6 +13,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "../lib/noise.h"
+
 enum { MOST = 4 << 20 };
 static char data[MOST];
 
@@ -28,6 +30,7 @@ int main(int argc, char** argv) {
   int rank, target = 0, bytes = 0, locked = -1, error = 0, rounds = 0;
   char *base, kind[16], hold[16];
   MPI_Win bulk, guarded;
+  fill_with_noise(data, MOST);
   MPI_Init(&argc, &argv);
   setvbuf(stdout, 0, _IOLBF, 0);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);

@@ -7,6 +7,8 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "../lib/noise.h"
+
 int main(int argc, char** argv) {
   int rank, size, error = MPI_SUCCESS, rounds = 0;
   char* base;
@@ -19,6 +21,7 @@ int main(int argc, char** argv) {
   const int is_last = rank == size - 1, sends = !strcmp(argv[1], "send") && !is_last;
   const int most = atoi(argv[2]), bytes = is_last ? 8 : most;
   char* data = calloc(most, 1);
+  fill_with_noise(data, most);
   MPI_Win_allocate((MPI_Aint)most * size, most, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &win);
   MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
   MPI_Barrier(MPI_COMM_WORLD);

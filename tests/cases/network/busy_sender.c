@@ -2,12 +2,15 @@
 #include <mpi.h>
 #include <stdio.h>
 #include <unistd.h>
+
+#include "../lib/noise.h"
 enum { BYTES = 1000000 };
 static char data[BYTES];
 int main(int argc, char** argv) {
   int me, n;
   char* base;
   MPI_Win win;
+  fill_with_noise(data, BYTES);
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &me);
   MPI_Comm_size(MPI_COMM_WORLD, &n);

@@ -8,6 +8,8 @@
 #include <stdlib.h>
 #include <unistd.h>
 
+#include "../lib/noise.h"
+
 enum { MOST_BYTES = 1 << 20 };
 static char data[MOST_BYTES];
 
@@ -15,6 +17,7 @@ int main(int argc, char** argv) {
   int rank, size, kind, reports, done = 0;
   char* base;
   MPI_Win win;
+  fill_with_noise(data, MOST_BYTES);
   MPI_Init(&argc, &argv);
   setvbuf(stdout, 0, _IOLBF, 0);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);

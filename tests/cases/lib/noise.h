@@ -1,4 +1,4 @@
-/* Bytes that no code makes smaller, so that each copy takes their whole size. */
+/* Bytes that no code makes smaller, so that they take their whole size on a link or in a copy. */
 #include <stdlib.h>
 
 static void fill_with_noise(char* bytes, long size) {
