@@ -9,6 +9,8 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "../lib/noise.h"
+
 static volatile char* state;
 static int group; /* a stand-in machine is one process group */
 
@@ -29,7 +31,10 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Aint bytes = rank < 2 ? 256 << 20 : 0;
   MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, MPI_COMM_SELF, (void*)&state, &win);
-  if (rank == 0) memset((void*)state, 7, bytes), MPIX_Win_checkpoint(win, name, 1), sleep(1);
+  if (rank == 0) {
+    fill_with_noise((char*)state, bytes), state[0] = state[bytes - 1] = 7;
+    MPIX_Win_checkpoint(win, name, 1), sleep(1);
+  }
   group = getpgrp();
   MPI_Bcast(&group, 1, MPI_INT, 0, MPI_COMM_WORLD);
   if (rank == 1) {

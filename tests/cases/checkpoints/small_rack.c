@@ -3,8 +3,9 @@
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <stdio.h>
-#include <string.h>
 #include <unistd.h>
+
+#include "../lib/noise.h"
 
 static void await_file(const char* name) {
   while (access(name, F_OK)) usleep(20000);
@@ -20,7 +21,7 @@ int main(int argc, char** argv) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, MPI_COMM_SELF, &state, &win);
-  memset(state, rank + 1, bytes);
+  fill_with_noise(state, bytes), state[bytes - 1] = rank + 1;
   snprintf(name, sizeof name, "member-%d", rank);
   MPIX_Win_checkpoint(win, name, 1);
   MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
