@@ -63,3 +63,35 @@ B cannot tell within its call whether its own lock is the file's. A fix must eit
 | The teams' and mirrors' other tests | Additions, formatting, and one message's wording |
 
 **Runs.** The scenes of `guest_part` but for its control, those of `unlock_part`, the two nonblocking ones of `late_change`, `tail_lock`, `readers_behind_claim` and the stories with compressible data each ran ten times, with the same result every time. None ran under the delays or the sanitizers.
+
+## Tests whose data now compresses
+
+A second reader looked for tests whose fault needs the bytes of large puts or of checkpoints' copies. These verdicts are model-labelled too.
+
+**`health/work.cpp` (`b7018dba`) is rightly outdated, and as strict.** A machine is named for `bandwidth` if packets queue on its link and it holds up its ranks. Compressed zeros need do neither.
+With noise, each put takes its 16 KiB again. No size, limit or check changed. It also gives the test of a hot target its full link back. This verdict is from reading.
+
+These passed CI with constant data, which no longer had to meet their fault. They now send noise, with the same sizes, limits and checks.
+
+| Program | What needs the bytes |
+|---|---|
+| `links/roles.c` | The full link of `sick_holder`, `full_blamed`, `shared_uplink`, `failed_alibi`, `no_witness`, `lossy_pair`, `full_pair` and `bad_uplink`, and the large packets of `bad_uplink`, `no_witness` and `deaf_sender` |
+| `links/full_link.c`, `network/busy_host.c`, `busy_sender.c`, `epochs/doubt_in_queue.c` | A full link |
+| `network/sick_host.c`, `contract/slow_paths.cpp` | A long put on a late or throttled path |
+| `checkpoints/small_rack.c`, `small_rack_saves.c` | Copies that count against a limit on memory |
+| `checkpoints/frozen_source.c` | A restore that is still under way when its source freezes |
+
+**Runs.** Fifty tests ran three times each, several at once, and without delays or sanitizers. They are all that use these programs or `noise.h`, but for the two scenes of `full_link` that send messages.
+Forty-four passed every time. The other six are known issues: `doubt_in_queue`, `deaf_sender`, `full_pair`, `large_rack`, `no_witness large` and `sick_holder late roomy`. Each reached its own verdict of `ok=0` every time, and none failed in its staging.
+
+These were left as they are, from reading alone.
+
+| Test | Why |
+|---|---|
+| `behind_reads`, `reset_reads`, `count_starves` | Gets fill their links, and are not compressed. The last two have a scene `puts`, which is run only by hand and still sends zeros |
+| `accounts/test_a_thin_link`, `wrong_culprit`, `other_link` | They send messages, or puts of under 6 KiB |
+| `engine/test_streams.py` | Its data is random already |
+| The simulator's thin paths and full links | It gives no link a rate, so none compresses. So it does not test compression either |
+| `test_groups_and_their_queue_leave_a_machine_with_a_thin_link`, `health/sick_cost.py` | They run the example on its own fields. The test requires that the ranks leave, so it cannot pass without its fault |
+| The audit's cargo, `checkpoints/saver.c` | Their words rise by a constant, so they compress. No link there has a limited rate, but a fault may now strike fewer bytes in flight. **Possibly weaker** |
+| `size_but_changed`, `stale_copy_partner`, `srun_quick_exit` | They save constant bytes, and race with a save or restore whose length may have changed. No link has a limited rate. **Possibly weaker** |
