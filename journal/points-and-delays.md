@@ -27,3 +27,18 @@ In their first two hours the delays found three faults of the product that plain
 - Several hundred tests had no measured cost, so each took four whole cores. They are in the table now.
 - Under the sanitizers, CI runs only the folders that `conftest.py` calls the core. `make sanitized` runs the rest.
 - The unit tests stay out of the phase that compiles. Ten of their files use real threads, clocks or processes, and the move would save under a minute.
+
+**The target of 25 minutes is missed.** The one whole run took 34.9 minutes on 32 cores, with about 650 more tests than the release's run of 36. Other work shared its first seven minutes.
+
+| Stage | Minutes |
+|---|--:|
+| Five builds, lint, and the simulator and fuzzers in two builds | 15.6 |
+| Tests that build | 0.4 |
+| Tests on whole cores, plain and sanitized | 12.5 |
+| Tests that share cores | 6.3 |
+
+The first stage is bound by processor time: 1,235 files go through `clang-tidy`, and the sanitized simulator alone takes 50 minutes of one core.
+In the third, each test holds four cores and most use about one. The sanitized unit tests hold theirs for 900 s in all.
+What is left to try: building only the tested targets for the old system and the sanitizers, one core for the unit tests, and lending each test only as many whole cores as its measured load.
+
+That run failed one test. Links now compress, so the zeros that `test_thin_late_and_lossy_links` put no longer filled its thin link. [The check of the changed tests](checks/changed-tests-of-the-teams-round.md) lists the others of that kind, which may have passed without meeting their fault.
