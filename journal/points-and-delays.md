@@ -42,3 +42,5 @@ In the third, each test holds four cores and most use about one. The sanitized u
 What is left to try: building only the tested targets for the old system and the sanitizers, one core for the unit tests, and lending each test only as many whole cores as its measured load.
 
 That run failed one test. Links now compress, so the zeros that `test_thin_late_and_lossy_links` put no longer filled its thin link. [The check of the changed tests](checks/changed-tests-of-the-teams-round.md) lists the others of that kind, which may have passed without meeting their fault.
+
+The sanitized pass over the other folders then found an overflow that the core's had not: the time accounts rounded a count of steps as if it were seconds, which broke above nine billion steps. So that pass is worth its ten minutes.

@@ -111,3 +111,7 @@ Sixteen earlier runs, which are not counted above and of which some were cut sho
 - Full or damaged disks, a power cut under the folder, scarce memory, ensembles' members, Fortran and Python, sanitized builds, real machines, and more than 12 ranks.
 
 There is no pytest entry, since a run takes minutes.
+
+## Repeated after the last fixes
+
+`teams` and `teams-on-hosts` passed with the seeds 901 and 902 on `6682819a`, which has the mends to dropped queues, to repairs across domains and to saves of several names.

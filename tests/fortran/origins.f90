@@ -36,6 +36,7 @@ program origins
   call MPIX_Win_await_origins(win, 0, [0], events)
   call check(events > 0, 'the count')
   call MPI_Win_free(win)
+  if (allocated(late)) deallocate (late)
   call MPI_Finalize()
 end program
 

@@ -34,6 +34,7 @@ program state
   call MPIX_State_protect(label, eta, 0_MPI_COUNT_KIND, MPI_DATATYPE_NULL)
   call with_module()
   call with_header()
+  deallocate (eta)
   call MPI_Finalize()
 end program
 

@@ -300,7 +300,7 @@ void Accountant::record(bool is_last) {
   record.update({{"machine", self_},
                  {"seconds", rounded_seconds(now - began_)},
                  {"spent", spent_},
-                 {"steps", rounded_seconds(from_seconds(steps_))},
+                 {"steps", std::round(steps_ * 1000) / 1000},
                  {"cores", describe_cores()},
                  {"link", link_.mean()},
                  {"crews", std::move(crews)}});
