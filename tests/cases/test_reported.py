@@ -112,7 +112,7 @@ def test_case(mpi, installed, scratch, case):
         mpi.spawn(installed / "mpicc", *flags, f"{source}.c", "-o", scratch / case.program).wait()
         command = [75, *AS_NOBODY, installed / "mpiexec", *case.options, f"./{case.program}"]
     settings = {
-        "ENSEMBLE": str(mpi.build / "examples/ensemble/ensemble"),
+        "ENSEMBLE": str(mpi.build / "tests/mending/ensemble"),
         "GUIDE": str(ROOT / "docs/guide.md"),
         "PATH": f"{installed}:{os.environ['PATH']}",
         "TIDELOCK_RUN_DIR": str(scratch / "jobs"),

@@ -13,7 +13,7 @@ def hold(ranks):
 class Runs:
     def __init__(self, mpi, folder, model):
         self.mpi, self.folder, self.model = mpi, folder, model
-        self.program = mpi.build / "examples/ensemble/ensemble"
+        self.program = mpi.build / "tests/mending/ensemble"
         self.env = {"TIDELOCK_RUN_DIR": str(folder / "run")}
 
     def start(self, *arguments, faults=(), **layout):

@@ -16,7 +16,7 @@ MODEL = ["--tile", 12, "--layers", "1,3", "--steps", 100, "--members", MEMBERS]
 
 @pytest.fixture
 def program(mpi):
-    return mpi.build / "examples/ensemble/ensemble"
+    return mpi.build / "tests/mending/ensemble"
 
 
 @pytest.fixture

@@ -68,7 +68,7 @@ def faults_of(
 def run(mpi: Launcher, net: Network, folder: Path, host: int, fault: str) -> str:
     # That cable is slow even without a delay.
     cable = faults.LongCable(mpi, net, host, folder) if fault.endswith("ms") else None
-    command = [mpi.build / "examples/ensemble/ensemble", *MODEL, "--output", folder]
+    command = [mpi.build / "tests/mending/ensemble", *MODEL, "--output", folder]
     net.hostfile.write_text("".join(f"{address} slots=2\n" for address in net.addresses))
     began = time.time()
     jobs = net.start(mpi, *command, ranks=8, options=["--spare-machines", 1])

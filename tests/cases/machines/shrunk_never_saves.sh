@@ -4,8 +4,7 @@
 # step 0. "control" has no checkpoint folder.
 # shellcheck source=../lib/common.sh
 . "$(dirname "$0")/../lib/common.sh"
-example=$BIN/../libexec/tidelock/ensemble
-[[ -x $example ]] || example=$BIN/../examples/ensemble/ensemble
+example=${ENSEMBLE:-$BIN/../tests/mending/ensemble}
 [[ $control ]] || options+=(--checkpoint-dir saved)
 job -n 8 --machines 8 "$example" --block --members 2 --steps 6000 --tile 16 --layers 1 \
   --checkpoint-every 1000 --fault crash:3:step:2500 --fault kill:2:step:7000 > said 2>&1

@@ -4,8 +4,7 @@
 # "control" loses one of four machines.
 # shellcheck source=../lib/common.sh
 . "$(dirname "$0")/../lib/common.sh"
-example=$BIN/../libexec/tidelock/ensemble machines=2
-[[ -x $example ]] || example=$BIN/../examples/ensemble/ensemble
+example=${ENSEMBLE:-$BIN/../tests/mending/ensemble} machines=2
 [[ $control ]] && machines=4
 run_until() {  # PATTERN [OPTIONS]
   "$BIN/mpiexec" -n 4 --machines $machines --timeout 40 --checkpoint-dir saved "$example" --members 1 \

@@ -1,11 +1,11 @@
 #!/bin/bash
 # requeue.sh BIN. The ensemble meets the time limit of a private Slurm, and its batch script requeues it. The second job must resume both
 # members and give the answer of a one-rank run. In the first job, pauses that only the limit ends stand for hours of work.
-# The ensemble is $ENSEMBLE, or at BIN/../examples/ensemble.
+# The ensemble is $ENSEMBLE, or in BIN/../tests/mending.
 here=$(dirname "$(realpath "$0")")
 export LAB_LIMIT=150
 . "$here/../lib/lab.sh"; . "$LIB/slurm_site.sh"
-ensemble=${ENSEMBLE:-$BIN/../examples/ensemble/ensemble} model=(--tile 8 --layers 1 --steps 3000 --members 3 --group 2)
+ensemble=${ENSEMBLE:-$BIN/../tests/mending/ensemble} model=(--tile 8 --layers 1 --steps 3000 --members 3 --group 2)
 cat > model <<END
 #!/bin/sh
 [ -n "\$SLURM_RESTART_COUNT" ] || set -- "\$@" --fault pause:0-1:step:100:600 $(seq -s ' ' -f '--fault pause:0-1:step:%g:0.01' 101 139)
