@@ -206,6 +206,7 @@ class Loop final : public Engine, Machine::Host {
   void start_ranks_if_watched();
   void start_later_ranks();
   void count_slots();
+  void trim_after_death();
   void tick();
 
   const Job job_;
@@ -229,6 +230,7 @@ class Loop final : public Engine, Machine::Host {
   ExecWatch exec_watch_;
   CoreMeter core_meter_;
   Time trim_at_ = read_clock() + timing::kTrimHeapEvery;
+  Time last_trim_for_deaths_{};
   std::optional<Verdict> verdict_;
   bool ranks_started_ = false;
   DatagramSocket datagrams_;
@@ -384,7 +386,8 @@ void Loop::tick() {
   // What was queued for the dead, or for a rank that was paused, has been freed, but the allocator
   // would keep it.
   if (read_clock() >= trim_at_) {
-    trim_at_ = read_clock() + timing::kTrimHeapEvery;
+    trim_at_ = last_trim_for_deaths_ > trim_at_ ? last_trim_for_deaths_
+                                                : read_clock() + timing::kTrimHeapEvery;
     malloc_trim(0);
   }
 }
@@ -429,12 +432,18 @@ void Loop::rank_ended(Rank rank, int wait_status) {
   for (const wire::SharedBlock& block : abandoned) arena_.scrap(block);
   arena_.scrap_heap(slot, heap);
   ports_.rank_ended(rank);
-  trim_at_ = read_clock() + timing::kTrimAfterDeath;
+  trim_after_death();
+}
+
+// Deaths that follow each other closely must not put it off for ever.
+void Loop::trim_after_death() {
+  last_trim_for_deaths_ = read_clock() + timing::kTrimAfterDeath;
+  trim_at_ = std::min(trim_at_, last_trim_for_deaths_);
 }
 
 void Loop::machine_changed(MachineId machine, MachineState state) {
   if (is_parted(state)) streams_.drop(machine);
-  if (is_parted(state)) trim_at_ = read_clock() + timing::kTrimAfterDeath;
+  if (is_parted(state)) trim_after_death();
   count_slots();
   supervisor_.machine_changed(machine, state);
   if (state != MachineState::kUnreachable) return;

@@ -178,3 +178,16 @@ def test_earlier_tasks_are_unsaved_only_without_a_folder(mpi, tool, go, has_fold
     assert share < 0.8 if has_folder else share >= 1
     go.touch()
     job.wait()
+
+
+def test_the_report_counts_crews_that_were_told_between_totals(tool, tmp_path):
+    first, second, third = (crew(0, 0, 2, world=world) for world in (1, 2, 3))
+    lines = [
+        start(0),
+        line(3, "crews_ended", "a", machine=0, crews=[first, second]),
+        line(4, "crews_ended", "b", machine=1, crews=[first]),
+        line(6, "time_spent", "a", machine=0, seconds=6, spent={"computing": 6}, crews=[third]),
+    ]
+    (tmp_path / "events").write_text("".join(lines))
+    (group,) = tool.json("report", tmp_path / "events")["groups"]
+    assert group["spent"]["computing"] == 8

@@ -117,7 +117,9 @@ void Uplink::pass_on_totals(const Json& record) {
 void Uplink::publish(const std::string& type, Json message) {
   if (type == "events") {
     auto& records = message.at("records").get_ref<Json::array_t&>();
-    const auto is_totals = [](const Json& record) { return record.at("event") == "time_spent"; };
+    const auto is_totals = [](const Json& record) {
+      return record.at("event") == "time_spent" || record.at("event") == "crews_ended";
+    };
     for (const Json& record : records) {
       if (is_totals(record)) pass_on_totals(record);
     }

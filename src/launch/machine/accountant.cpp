@@ -21,6 +21,8 @@ constexpr Time kShortestInFolder = 20s;  // of an ensemble, where each is synced
 constexpr Time kLongestRecord = 300s;
 // A machine with more crews lists them only in some of its records.
 constexpr std::size_t kCrewsPerRecord = 4;
+// Crews that have ended wait for the next record, unless there are so many.
+constexpr std::size_t kMostEndedCrews = 16;
 constexpr std::size_t kMostCheckpoints = 256;
 
 double seconds_of(const timeval& time) {
@@ -138,6 +140,9 @@ void Accountant::world_ended(WorldId id) {
     worlds_.erase(world);
   }
   restarts_.ended(id, standing, now);
+  if (ended_crews_.size() < kMostEndedCrews) return;
+  records_.emplace_back(new_record(plan_, "crews_ended", self_, self_))
+      .update({{"machine", self_}, {"crews", std::exchange(ended_crews_, Json::array())}});
 }
 
 void Accountant::read(World& world, Rank rank, Books& books, Time now) {

@@ -16,15 +16,13 @@ Spent TimeHistory::Machine::spent_until(double time) const {
 }
 
 bool TimeHistory::take(std::size_t job, const Event& event) {
+  for (std::size_t i = 0; event.machine && i < event.crews.size(); ++i)
+    (crews[{job, *event.machine, event.crews[i].world}] = event.crews[i]).host = event.host;
   if (event.kind == "time_spent" && event.machine) {
     Machine& machine = machines[{job, *event.machine}];
     if (machine.samples.empty())
       machine = {.job = job, .host = event.host, .samples = {{event.time - event.seconds, {}}}};
     machine.samples.push_back({event.time, event.spent});
-    for (Crew crew : event.crews) {
-      crew.host = event.host;
-      machine.crews[crew.world] = std::move(crew);
-    }
     machine.last = event;
   } else if (event.kind == "save") {
     saves.push_back({job, event});
@@ -35,7 +33,7 @@ bool TimeHistory::take(std::size_t job, const Event& event) {
         attempts.try_emplace({*event.team, job, event.attempt}, Attempt{job, event.time});
     if (event.kind == "team_ended") entry.first->second.end = event;
   } else {
-    return false;
+    return event.kind == "crews_ended";
   }
   return true;
 }
@@ -48,9 +46,8 @@ Spent TimeHistory::spent() const {
 
 std::vector<Crew> TimeHistory::crews_of(std::optional<std::size_t> job) const {
   std::vector<Crew> all;
-  for (const auto& [key, machine] : machines) {
-    if (machine.job != job.value_or(machine.job)) continue;
-    for (const auto& [world, crew] : machine.crews) all.push_back(crew);
+  for (const auto& [key, crew] : crews) {
+    if (!job || std::get<0>(key) == *job) all.push_back(crew);
   }
   return all;
 }

@@ -16,8 +16,7 @@ struct TimeHistory {
   struct Machine {
     std::size_t job = 0;
     std::string host;
-    std::vector<Sample> samples;          // the first is its start
-    std::map<std::uint32_t, Crew> crews;  // by world
+    std::vector<Sample> samples;  // the first is its start
     Event last;
 
     Spent spent_until(double time) const;
@@ -46,6 +45,8 @@ struct TimeHistory {
   Json loss_cost(std::size_t job, double start, double now) const;
 
   std::map<std::pair<std::size_t, MachineId>, Machine> machines;
+  // By job, machine and world.
+  std::map<std::tuple<std::size_t, MachineId, std::uint32_t>, Crew> crews;
   std::vector<Entry> saves;
   std::vector<Entry> restarts;
   std::map<std::tuple<std::uint32_t, std::size_t, std::uint32_t>, Attempt>

@@ -39,7 +39,8 @@ void Transcript::add_record(const Json& record) {
   }
   write(record);
   if (event == "save" || event == "window_placed") return;
-  if (event == "restarted" || event == "time_spent") return;  // figures, for a report
+  // Figures, for a report.
+  if (event == "restarted" || event == "time_spent" || event == "crews_ended") return;
   if (event == "rank_aborted") return;  // the abort that counts is told with the outcome
   const bool is_team_news = event == "team_started" ? record.at("attempt") != 1
                             : event == "team_ended"
