@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/format.hpp"
+#include "protocol/checkpoint/pacer.hpp"
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
@@ -42,6 +43,8 @@ void Machine::attempt_ended(WorldId world, const AttemptResult& result) {
       stores_.retire_member(AttemptId::of(directory_.world(world)).member);
     using enum wire::WorldFate;
     host_.write_world_fate(world, result.cause == AttemptCause::kNone ? kSucceeded : kFailed);
+    if (result.cause == AttemptCause::kKilled || result.cause == AttemptCause::kStalled)
+      stores_.pacer().note_setback(1 / static_cast<double>(lead_.running), running());
     --lead_.running;
     lead_.is_due = true;
     if (const auto failure = attempts_->scheduler().failure())

@@ -1,6 +1,7 @@
 // How a machine takes the news that a rank has failed. The rank is fenced at once. Local ranks are
 // told once its last records have come, so that they have its messages and exact reports. If those
 // are long in coming, its locks and windows are given up first.
+#include "protocol/checkpoint/pacer.hpp"
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
@@ -14,6 +15,7 @@ void Machine::follow_failure(const RankEnd& end) {
                                           worlds_.contains(directory_.world_of(end.rank)) &&
                                           !local(end.rank).dismissed);
   if (!end.finalizing && is_news) host_.rank_failed(end);
+  if (!end.finalizing && !is_ensemble()) stores_.pacer().note_lost_rank(running());
 }
 
 void Machine::round_due() {

@@ -2,6 +2,7 @@
 
 #include "base/point.hpp"
 #include "protocol/cluster/datagram.hpp"
+#include "protocol/queue/tally.hpp"
 
 namespace tidelock::protocol {
 
@@ -199,6 +200,11 @@ Snapshot Machine::snapshot() {
   data_.ranks().describe(turn_, snapshot);
   stores_.describe(turn_, snapshot);
   mirrors_.describe(turn_, snapshot);
+  mirrors_.for_each_copy(turn_, wire::MirrorUse::kQueue, [&](const auto& placement, Bytes bytes) {
+    for (MirrorSnapshot& each : snapshot.mirrors) {
+      if (each.name == placement.name) queue::count_tasks(bytes, each);
+    }
+  });
   return snapshot;
 }
 

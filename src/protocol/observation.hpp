@@ -106,6 +106,10 @@ struct MirrorSnapshot {
   std::uint64_t bytes = 0;
   std::vector<MachineId> machines;  // that hold it, the host first
   TargetSnapshot lock;              // empty unless it has waiters or open reports
+  // Of a queue.
+  std::int64_t tasks = 0;
+  std::int64_t done = 0;
+  std::int64_t begun = 0;  // handed out, and not done
 };
 
 // Totals since the engine started, for its own targets.

@@ -16,6 +16,10 @@ void timed(double& total, const auto& call) {
   total += now() - began;
 }
 
+double date() {
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
 void spin_for(double seconds) {
   const auto on_core = [] { return static_cast<double>(clock()) / CLOCKS_PER_SEC; };
   for (const double end = on_core() + seconds; on_core() < end;) continue;
@@ -143,6 +147,45 @@ CASE(tasks) {
     CHECK_MPI(MPIX_Checkpoint_drop(name.c_str()));
     work();
   }
+}
+
+// The team's first attempt finishes two tasks, and stops with the third, before its restore.
+CASE(stops_between_tasks) {
+  int team = 0;
+  int teams = 0;
+  int attempt = 0;
+  CHECK_MPI(MPIX_Team_info(&team, &teams, &attempt));
+  double field = 0;
+  CHECK_MPI(MPIX_State_protect("field", &field, 1, MPI_DOUBLE));
+  for (MPI_Count task = 0; task != MPIX_TASK_NONE;) {
+    const double asked = date();
+    CHECK_MPI(MPIX_Queue_take(MPI_COMM_WORLD, "storms", 70, 0, &task));
+    if (task < 0) continue;
+    if (attempt == 1 && task == 2) {
+      barrier();
+      if (me == 0) printf("stops at %f\n", asked);
+      for (;;) sleep_for(1);
+    }
+    const std::string name = "storms/" + std::to_string(task);
+    MPI_Count step = 0;
+    CHECK_MPI(MPIX_State_restore(MPI_COMM_WORLD, name.c_str(), &step));
+    for (step = 1; step <= (task < 2 ? 10 : 0); ++step) {
+      work();
+      CHECK_MPI(MPIX_State_offer(MPI_COMM_WORLD, name.c_str(), step));
+    }
+    CHECK_MPI(MPIX_Queue_done(MPI_COMM_WORLD, "storms", task, nullptr));
+  }
+}
+
+CASE(offers) {
+  std::vector<char> field(static_cast<std::size_t>(number("bytes", 8)));
+  CHECK_MPI(MPIX_State_protect("field", field.data(), std::ssize(field), MPI_CHAR));
+  MPI_Count step = 0;
+  CHECK_MPI(MPIX_State_restore(MPI_COMM_WORLD, "field", &step));
+  repeat([&](long more) {
+    work();
+    CHECK_MPI(MPIX_State_offer(MPI_COMM_WORLD, "field", std::max<MPI_Count>(step, 0) + more));
+  });
 }
 
 CASE(hangs) {

@@ -86,6 +86,64 @@ def test_a_restart_is_an_event_with_its_cost(mpi, tool, go, victim):
     assert "path" in page.tags and "team 1, attempt 2: stood still for" in page.text
 
 
+def test_a_queue_shows_its_progress_and_a_finished_task_is_never_lost(mpi, tool):
+    options = ["--team-size", 2, *NO_OFFER_IS_SAVED]
+    job = mpi.start(PLANTED, "stops_between_tasks", "work=0.1", ranks=2, options=options)
+    took = float(job.wait_for(r"stops at (\S+)")[1])
+    (queue,) = eventually(lambda: tool.json("status")["mirrored_windows"])
+    assert (queue["tasks"], queue["done"], queue["begun"]) == (70, 2, 1)
+    assert '\n  queue "storms": 2 of 70 tasks done, and 1 begun\nHeld up' in tool("status").stdout
+    metrics = tool("status", "--prometheus").stdout
+    assert re.search(r'tidelock_queue_tasks_done\{.*name="storms"\} 2\n', metrics)
+    tool("fault", "kill", "--rank", 1)
+    job.wait()
+    (event,) = records(job, "restarted")
+    assert event["steps_lost"] == 0 and "silent_for" not in event
+    assert event["seconds_lost"] <= event["time"] - event["seconds"] - took + 0.5
+
+
+def test_a_silence_is_a_standstill_and_its_errors_are_no_causes(mpi, tool, go):
+    options = ["--team-size", 2, "--team-span", 2, "--spare-machines", 1, *NO_OFFER_IS_SAVED]
+    job = mpi.start(PLANTED, "offers", ranks=2, machines=3, options=options)
+    job.wait_for("^ready")
+    tool("fault", "silence", "--machine", 1)
+    eventually(lambda: records(job, "restarted"), 60)
+    go.touch()
+    job.wait()
+    (event,) = records(job, "restarted")
+    (end,) = (each for each in records(job, "team_ended") if each["attempt"] == 1)
+    began = records(job, "job_started")[0]["time"]
+    assert event["seconds"] >= event["silent_for"] >= 3
+    assert event["seconds_lost"] + event["silent_for"] <= end["time"] - began + 1
+    report = tool.json("report", job.events)
+    assert report["restarts"][0]["silent_for"] == event["silent_for"] and not report["aborts"]
+    assert " s in a silence)" in tool("report", job.events).stdout
+
+
+def test_only_the_aborts_of_teams_that_were_not_struck_are_listed(tool, tmp_path):
+    lines = [start(0)]
+    for team, cause in enumerate(["machine", "program", "stalled"]):
+        attempt = {"team": team, "attempt": 1, "first_rank": 2 * team}
+        lines.append(line(1, "team_started", "a", **attempt))
+        lines.append(line(5 + team, "rank_aborted", "abc"[team], rank=2 * team + 1, cause="failed"))
+        lines.append(line(9, "team_ended", "a", cause=cause, **attempt))
+    (tmp_path / "events").write_text("".join(lines))
+    report = tool.json("report", "events")
+    assert [each["ranks"] for each in report["aborts"]] == [[3]]
+    assert report["other_events"] == {"rank_aborted": 2}
+
+
+def test_a_team_saves_sooner_once_a_rank_has_been_killed(mpi, tool, go):
+    """With this state, a first save is due after 38 s in a calm job, and after 5 s in this one."""
+    job = mpi.start(PLANTED, "offers", "bytes=1e8", ranks=1, options=["--team-size", 1])
+    job.wait_for("^ready")
+    tool("fault", "kill", "--rank", 0)
+    save = eventually(lambda: records(job, "save"))[0]
+    assert save["step"] * 0.05 < 15
+    go.touch()
+    job.wait()
+
+
 def test_a_job_that_hangs_makes_no_progress(mpi, tool, go):
     job = mpi.start(PLANTED, "hangs", ranks=4, machines=2)
     job.wait_for("^ready")

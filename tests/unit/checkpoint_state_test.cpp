@@ -160,16 +160,40 @@ TEST(CheckpointPacer, SavesMoreOftenAfterLossesAndLessOftenIfThatCostsMore) {
     const Time interval = pacer.advise(0, {0, pause.count(), machines}, 540s).value();
     return std::chrono::round<std::chrono::seconds>(interval).count();
   };
-  pacer.count_machines(16, 0);
+  pacer.count_machines(16, 0, 0s);
   EXPECT_EQ(seconds(1s, 16), 91);
   EXPECT_EQ(seconds(1s, 4), 182);
   EXPECT_EQ(seconds(100s, 1), 600);
-  pacer.count_machines(16, 12);
+  pacer.count_machines(16, 12, 500s);
   EXPECT_EQ(seconds(1s, 16), 10);
   pacer.save_began(0);
   pacer.note_work(0, 3s);
   pacer.save_ended(0, true);
   EXPECT_EQ(seconds(1s, 16), 20);
+}
+
+std::int64_t seconds_advised(Pacer& pacer, Time now) {
+  const Time interval = pacer.advise(0, {0, Time(1s).count(), 16}, now).value();
+  return std::chrono::round<std::chrono::seconds>(interval).count();
+}
+
+TEST(CheckpointPacer, CountsLossesOnLiveMachines) {
+  Pacer pacer(-1s, 0s, [](std::size_t) { return true; });
+  pacer.count_machines(16, 0, 0s);
+  for (int team = 0; team < 24; ++team) pacer.note_setback(1.0 / 8, 100s);
+  EXPECT_EQ(seconds_advised(pacer, 540s), 20);
+  for (Time now = 200s; now < 290s; now += 10s) {
+    for (const Time later : {0ms, 10ms, 500ms}) pacer.note_lost_rank(now + later);
+  }
+  EXPECT_EQ(seconds_advised(pacer, 540s), 10);
+}
+
+TEST(CheckpointPacer, DoesNotTakeAnOldJobsLossesForThoseOfItsOwnShortLife) {
+  Pacer pacer(-1s, 7000s, [](std::size_t) { return true; });
+  pacer.count_machines(16, 100, 7001s);
+  EXPECT_EQ(seconds_advised(pacer, 7012s), 12);
+  pacer.count_machines(16, 111, 7500s);
+  EXPECT_EQ(seconds_advised(pacer, 7540s), 10);
 }
 
 TEST(CheckpointPacer, GivesGroupsTurnsOnlyWhileMemoryIsShort) {

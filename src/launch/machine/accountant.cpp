@@ -139,10 +139,14 @@ void Accountant::world_ended(WorldId id) {
     ended_crews_.push_back(crew_of(world->second, false));
     worlds_.erase(world);
   }
-  restarts_.ended(id, standing, now);
+  restarts_.ended(engine_->directory(), id, standing, now);
   if (ended_crews_.size() < kMostEndedCrews) return;
   records_.emplace_back(new_record(plan_, "crews_ended", self_, self_))
       .update({{"machine", self_}, {"crews", std::exchange(ended_crews_, Json::array())}});
+}
+
+void Accountant::machine_changed(MachineId machine, protocol::MachineState state) {
+  restarts_.machine_changed(machine, state, read_clock());
 }
 
 void Accountant::read(World& world, Rank rank, Books& books, Time now) {

@@ -24,6 +24,7 @@ class Accountant {
   void rank_moved(Rank rank, pid_t process);
   void world_started(WorldId world);
   void world_ended(WorldId world);
+  void machine_changed(MachineId machine, protocol::MachineState state);
   void tick(Time now);
   // The engine has gone by then.
   void finish();

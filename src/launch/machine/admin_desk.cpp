@@ -52,6 +52,8 @@ Json describe(const protocol::MirrorSnapshot& window) {
                 {"is_queue", window.is_queue},
                 {"bytes", window.bytes},
                 {"machines", window.machines}});
+  if (window.is_queue)
+    entry.update({{"tasks", window.tasks}, {"done", window.done}, {"begun", window.begun}});
   return entry;
 }
 

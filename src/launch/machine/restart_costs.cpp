@@ -5,6 +5,7 @@
 
 #include "launch/watch/records.hpp"
 #include "protocol/attempt.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -35,17 +36,19 @@ std::int64_t steps_between(std::int64_t from, std::int64_t to) {
 
 void Standing::update(const wire::TimeAccount& account, Time now) {
   if (account.opened_at.load() == Time{}) return;
-  if (account.steps >= steps) {
+  const std::optional<Mark> mark = read_mark(account.saved, now);
+  const std::string its_name(wire::CheckpointName(account.name).text());
+  const bool is_news = mark && (!saved || saved->noted_at < mark->noted_at);
+  if (account.steps >= steps && (is_news || its_name == name)) {
     if (std::exchange(steps, account.steps) != steps) stepped_at = now;
     step = account.step;
   }
-  if (!restored) restored = read_mark(account.restored, now);
-  const std::optional<Mark> mark = read_mark(account.saved, now);
-  if (!mark || (saved && saved->noted_at >= mark->noted_at)) return;
+  if (!restored && (restored = read_mark(account.restored, now))) restored_name = its_name;
+  if (!is_news) return;
   const Time before = saved ? saved->noted_at : since;
   saved = mark;
   if (mark->step < 0) since = mark->taken_at;
-  const std::string last = std::exchange(name, wire::CheckpointName(account.name).text());
+  const std::string last = std::exchange(name, its_name);
   // A task may have begun and saved between two looks, and then after the last save that was seen.
   if (name != last && name.find('/') != name.npos) since = std::max(since, before);
 }
@@ -75,12 +78,26 @@ void RestartCosts::started(const Directory& directory, WorldId world, Json whose
   attempt.event = std::move(whose);
 }
 
-void RestartCosts::ended(WorldId world, const std::optional<Standing>& standing, Time now) {
+void RestartCosts::ended(const Directory& directory, WorldId world,
+                         const std::optional<Standing>& standing, Time now) {
   auto attempt = running_.extract(world);
   if (!attempt) return;
   if (attempt.mapped().event)
     tell(attempt.mapped(), standing.value_or(Standing{.since = now}), now);
-  past_[attempt.mapped().member] = {world, attempt.mapped().started, now, standing};
+  Time halted = now;
+  for (const MachineId machine : machines_of(directory, world)) {
+    if (const auto found = silent_since_.find(machine); found != silent_since_.end())
+      halted = std::min(halted, found->second);
+  }
+  const Time started = attempt.mapped().started;
+  past_[attempt.mapped().member] = {world, started, std::max(halted, started), now, standing};
+}
+
+void RestartCosts::machine_changed(MachineId machine, protocol::MachineState state, Time now) {
+  if (state == protocol::MachineState::kLive) silent_since_.erase(machine);
+  // A majority may expel a machine that this one was just about to find unreachable.
+  if (state == protocol::MachineState::kUnreachable || state == protocol::MachineState::kExpelled)
+    silent_since_.try_emplace(machine, now - timing::kSilenceLimit);
 }
 
 void RestartCosts::look_at(WorldId world, const Standing& standing, Time now) {
@@ -105,20 +122,29 @@ void RestartCosts::tell(Attempt& attempt, const Standing& standing, Time now) {
   const std::optional<Standing::Mark>& restored = standing.restored;
   const bool has_save = restored && restored->step >= 0;
   const std::optional<Standing::Mark> own = last.standing ? last.standing->saved : std::nullopt;
-  // The work that is done again began with the save, or else with the task or the attempt.
-  const Time from = own && restored && own->step == restored->step ? own->taken_at
-                    : has_save                                     ? restored->taken_at
-                                                                   : last.started;
-  const Time lost = std::max(last.ended - std::max(from, last.started), 0ns);
+  // The work that is done again began with the save, or else with the task or the attempt. The new
+  // attempt may have another task, or a save that was safe before the ranks here had heard so.
+  const bool goes_by_own =
+      own && (!restored || own->step == restored->step ||
+              last.standing->name != standing.restored_name || last.standing->name.ends_with('/'));
+  const Time from = std::max(goes_by_own ? own->taken_at
+                             : has_save  ? restored->taken_at
+                                         : last.started,
+                             last.standing ? last.standing->since : last.started);
+  Time halted = last.halted;
+  if (event.value("cause", "") == "stalled" && last.standing && last.standing->steps > 0)
+    halted = std::min(halted, last.standing->stepped_at);
+  const Time lost = std::max(halted - from, 0ns);
   const Time resumed = restored ? restored->noted_at : standing.since;
   event["time"] =
       rounded_seconds(std::chrono::system_clock::now().time_since_epoch() - (now - resumed));
-  event["seconds"] = rounded_seconds(resumed - last.ended);
+  event["seconds"] = rounded_seconds(resumed - halted);
+  if (halted < last.ended) event["silent_for"] = rounded_seconds(last.ended - halted);
   event["seconds_lost"] = rounded_seconds(lost);
   if (!restored) return;
   event["step"] = restored->step;
   if (last.standing) {
-    event["steps_lost"] = steps_between(restored->step, last.standing->step);
+    event["steps_lost"] = steps_between((goes_by_own ? own : restored)->step, last.standing->step);
   } else if (!has_save) {
     event["at_most"] = true;  // it may have finished any number of tasks
   } else if (now > restored->noted_at) {

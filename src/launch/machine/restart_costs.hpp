@@ -6,6 +6,7 @@
 
 #include "base/directory.hpp"
 #include "launch/link/json.hpp"
+#include "protocol/observation.hpp"
 #include "wire/time_account.hpp"
 
 namespace tidelock::launch {
@@ -25,6 +26,7 @@ struct Standing {
   std::string name;
   std::optional<Mark> saved;
   std::optional<Mark> restored;
+  std::string restored_name;  // or that of a task soon after
 
   void update(const wire::TimeAccount& account, Time now);
   // The work that only the ranks have, in `seconds`, and all their work `since_start`. If they make
@@ -39,7 +41,9 @@ class RestartCosts {
   // Every machine hears of every attempt. `whose` has the fields that name it.
   void started(const Directory& directory, WorldId world, Json whose, Time now);
   // `standing` is none if it had no rank here.
-  void ended(WorldId world, const std::optional<Standing>& standing, Time now);
+  void ended(const Directory& directory, WorldId world, const std::optional<Standing>& standing,
+             Time now);
+  void machine_changed(MachineId machine, protocol::MachineState state, Time now);
   void look_at(WorldId world, const Standing& standing, Time now);
   std::optional<Time> predecessor_ended(WorldId world) const;
   // The fields of the events since the last call.
@@ -49,6 +53,7 @@ class RestartCosts {
   struct Past {
     WorldId world{};
     Time started{};
+    Time halted{};  // when one of its machines fell silent, or else its end
     Time ended{};
     std::optional<Standing> standing;
   };
@@ -64,6 +69,7 @@ class RestartCosts {
   MachineId self_;
   std::map<WorldId, Attempt> running_;
   std::map<std::uint32_t, Past> past_;  // by member
+  std::map<MachineId, Time> silent_since_;
   std::vector<Json> events_;
 };
 

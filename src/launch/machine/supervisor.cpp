@@ -162,6 +162,7 @@ class MachineSupervisor final : public engine::Supervisor {
   void dismiss_ranks() override { ranks_.dismiss_for_good(); }
 
   void machine_changed(MachineId machine, protocol::MachineState state) override {
+    accountant_.machine_changed(machine, state);
     events_.machine_changed(machine, state, read_clock());
     if (is_final(state)) agent_.send("gone", {{"machine", machine}});
   }

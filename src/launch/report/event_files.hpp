@@ -32,9 +32,11 @@ struct Event {
   std::optional<std::uint32_t> team;
   std::string group;  // "team 3" or "member a"
   std::uint32_t attempt = 0;
+  Rank first_rank = 0;
   std::optional<std::int64_t> step;
   double bytes = 0;
   double pause = 0;
+  double silent_for = 0;
   double seconds_lost = 0;
   std::optional<std::uint64_t> steps_lost;
   bool is_estimate = false;

@@ -42,6 +42,11 @@ class JobReader {
   void read(const Events& events) {
     job_.start = events.front()->time;
     for (const Event* event : events) {
+      if (event->kind == "team_started") is_struck_.try_emplace(event->first_rank, false);
+      if (event->kind == "team_ended")
+        is_struck_[event->first_rank] = event->cause != "program" && event->cause != "done";
+    }
+    for (const Event* event : events) {
       if (event->job.size() > job_.id.size()) job_.id = event->job;
       // To a machine that wakes after its expulsion, it is the others that have gone.
       if (event->kind == "machine_joined") lost_hosts_.erase(event->host);
@@ -76,7 +81,7 @@ class JobReader {
       forget_what_the_lost_said();
     } else if (event.kind == "rank_failed") {
       add_ranks(history_.losses, event);
-    } else if (event.kind == "rank_aborted") {
+    } else if (event.kind == "rank_aborted" && !follows_a_loss(event)) {
       add_ranks(history_.aborts, event);
     } else if (event.kind == "checkpoint_lost") {
       add_loss(event, formatted("checkpoint \"{}\" lost its last copy in memory", event.name));
@@ -86,6 +91,12 @@ class JobReader {
     } else if (!history_.time.take(number_, event)) {
       ++history_.other_events[event.kind];
     }
+  }
+
+  // Once a team is struck, the calls of its other ranks fail.
+  bool follows_a_loss(const Event& abort) const {
+    const auto next = is_struck_.upper_bound(abort.ranks.empty() ? 0 : abort.ranks.front());
+    return next != is_struck_.begin() && std::prev(next)->second;
   }
 
   // Each machine that takes over the telling repeats the latest news, with a time of its own.
@@ -156,6 +167,7 @@ class JobReader {
   std::size_t starts_ = 0;
   std::map<std::pair<std::string, std::optional<MachineId>>, Machine> machines_;
   std::set<std::string> lost_hosts_;
+  std::map<Rank, bool> is_struck_;  // of teams' attempts, by their first ranks
 };
 
 }  // namespace

@@ -86,12 +86,17 @@ std::string describe_lost_work(const Event& restart) {
                    counted(*restart.steps_lost, "step"));
 }
 
+std::string describe_standstill(const Event& restart) {
+  const std::string time = describe_duration(restart.seconds);
+  if (restart.silent_for <= 0) return time;
+  return formatted("{} ({} in a silence)", time, describe_duration(restart.silent_for));
+}
+
 }  // namespace
 
 std::string describe_restart(const Event& restart) {
   return formatted("{}, attempt {}: stood still for {}, and lost {}", restart.group,
-                   restart.attempt, describe_duration(restart.seconds),
-                   describe_lost_work(restart));
+                   restart.attempt, describe_standstill(restart), describe_lost_work(restart));
 }
 
 Json time_as_json(const Report& report) {
@@ -128,6 +133,7 @@ Json time_as_json(const Report& report) {
                                {"attempt", restart.attempt},
                                {"cause", restart.cause},
                                {"seconds", restart.seconds},
+                               {"silent_for", restart.silent_for},
                                {"seconds_lost", restart.seconds_lost},
                                {"steps_lost", or_null(restart.steps_lost)}});
   }
@@ -159,8 +165,7 @@ std::vector<ReportTable> time_tables(const Report& report) {
                        {"When", "Who", "Attempt", "Cause", "Stood still", "Work lost"}};
   for (const auto& [job, each] : time.restarts) {
     restarts.rows.push_back({local_time(each.time), each.group, std::to_string(each.attempt),
-                             each.cause, describe_duration(each.seconds),
-                             describe_lost_work(each)});
+                             each.cause, describe_standstill(each), describe_lost_work(each)});
   }
   std::map<std::string, Spent, decltype(&comes_before)> by_host(comes_before);
   for (const auto& [key, machine] : time.machines) by_host[machine.host].add(machine.last.spent);

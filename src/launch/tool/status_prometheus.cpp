@@ -125,6 +125,14 @@ void add_checkpoint(Metrics& metrics, const Json& checkpoint) {
               checkpoint.at("disk_seconds"));
 }
 
+void add_queue(Metrics& metrics, const Json& queue) {
+  const std::string name = ",name=" + to_text(queue.at("name"));
+  metrics.add("queue_tasks", "All its tasks.", name, queue.at("tasks"));
+  metrics.add("queue_tasks_done", "Those that have a result.", name, queue.at("done"));
+  metrics.add("queue_tasks_begun", "Those that were handed out, and have none.", name,
+              queue.at("begun"));
+}
+
 }  // namespace
 
 std::string status_for_prometheus(const Json& status) {
@@ -156,6 +164,9 @@ std::string status_for_prometheus(const Json& status) {
   }
   for (const Json& lock : status.at("locks")) add_lock(metrics, lock);
   for (const Json& checkpoint : status.at("checkpoints")) add_checkpoint(metrics, checkpoint);
+  for (const Json& window : status.at("mirrored_windows")) {
+    if (window.contains("tasks")) add_queue(metrics, window);
+  }
   return metrics.text();
 }
 

@@ -104,6 +104,17 @@ std::string progress_line(const Json& status) {
       counted(progress.at("stalled_ranks"), "rank"), progress.at("stalled_seconds").get<double>());
 }
 
+std::string queue_lines(const Json& windows) {
+  std::string lines;
+  for (const Json& each : windows) {
+    if (!each.contains("tasks")) continue;
+    lines += formatted("  queue {}: {} of {} done, and {} begun\n",
+                       printable(to_text(each.at("name"))), to_text(each.at("done")),
+                       counted(each.at("tasks"), "task"), to_text(each.at("begun")));
+  }
+  return lines;
+}
+
 std::string holdup_lines(const Json& holdups) {
   Strings lines;
   for (const Json& holdup : holdups) {
@@ -183,7 +194,8 @@ void add_time(Json& status, const std::vector<Json>& books) {
 }
 
 std::string time_headlines(const Json& status) {
-  return formatted("Progress: {}\nHeld up by: {}\nWork not saved: {}\n", progress_line(status),
+  return formatted("Progress: {}\n{}Held up by: {}\nWork not saved: {}\n", progress_line(status),
+                   queue_lines(status.at("mirrored_windows")),
                    holdup_lines(status.at("held_up_by")),
                    printable(describe_loss_cost(status.at("loss_cost"))));
 }

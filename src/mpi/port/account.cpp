@@ -140,6 +140,14 @@ void note_restored(std::string_view name, std::int64_t step, Time age) {
   note_saved(name, step, 0s);  // nothing has been computed since
 }
 
+void note_between_tasks(std::string_view queue) {
+  const std::string prefix = std::string(queue.substr(0, wire::CheckpointName::kLongest - 1)) + '/';
+  const std::string_view last = account->name.text();
+  if (!last.empty() && !last.starts_with(prefix)) return;  // its state spans tasks
+  account->step = -1;
+  note_saved(prefix, -1, 0s);
+}
+
 void Polling::open() {
   if (!is_computing()) return;
   if (idleness.began == Time{} || idleness.began == Idleness::kNotPolling)

@@ -27,10 +27,12 @@ class Spending {
   bool counts_;
 };
 
-// Any thread that has the library lock may call these three. `age` is that of the saved state.
+// Any thread that has the library lock may call these four. `age` is that of the saved state.
 void note_step(std::int64_t step);
 void note_saved(std::string_view name, std::int64_t step, Time age);
 void note_restored(std::string_view name, std::int64_t step, Time age);
+// A task of that queue has been taken or recorded, so no work of the last one can be lost.
+void note_between_tasks(std::string_view queue);
 
 // The rest is for the code that waits. Timing every wait would slow short calls by several percent.
 // So only long ones are timed exactly. Of the short ones, a few stand for all.

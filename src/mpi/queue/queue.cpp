@@ -5,6 +5,7 @@
 
 #include "base/point.hpp"
 #include "mpi/checkpoint/joint_call.hpp"
+#include "mpi/port/account.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/teams.hpp"
@@ -67,6 +68,7 @@ void Queue::settle_saves(bool are_wanted) const {
 
 void Queue::note_taken(std::optional<Task> task, GroupPtr by, bool may_have_checkpoint) {
   has_missed_take_ |= !task;
+  if (task) port::note_between_tasks(name_);
   has_ended = task == Client::kNone;
   if (has_ended && held == Client::kLast && port::team_count() > 0) return;  // until its team ends
   if (held >= 0) given_up_.insert(*held);
@@ -78,7 +80,7 @@ void Queue::note_taken(std::optional<Task> task, GroupPtr by, bool may_have_chec
 }
 
 void Queue::note_done(Task task, bool is_unseated) {
-  if (held == task) held.reset();
+  if (held == task) held.reset(), port::note_between_tasks(name_);
   if (is_unseated) is_seated = false;
 }
 

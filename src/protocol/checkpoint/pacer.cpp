@@ -14,6 +14,10 @@ constexpr Seconds kLongest = 600s;
 constexpr Seconds kCalmBefore = 3600s;
 // Losses are counted as if the job were this much older, so that an early one is no storm.
 constexpr Seconds kHeadStart = 60s;
+// A machine that joins hears by then of the job's losses, but not of how long it took to have them.
+// So they count as one.
+constexpr Time kCatchUp = 5s;
+constexpr Time kTogether = 1s;
 constexpr Time kPlaceKeptFor = 5s;       // in the line for memory
 constexpr Time kLapsesAfter = 3s;        // beyond two gaps between meetings
 constexpr std::size_t kMostNames = 256;  // of a rank, before lapsed ones are forgotten
@@ -24,10 +28,22 @@ constexpr double kBytesPerSecond = 500e6;
 
 }  // namespace
 
-void Pacer::count_machines(std::size_t live, std::size_t lost) {
+void Pacer::count_machines(std::size_t live, std::size_t lost, Time now) {
   const std::lock_guard lock(mutex_);
   live_ = std::max<std::size_t>(live, 1);
   lost_ = lost;
+  if (now - began_ < kCatchUp) lost_at_first_ = lost;
+}
+
+void Pacer::note_setback(double share, Time now) {
+  const std::lock_guard lock(mutex_);
+  setbacks_ = now - began_ < kCatchUp ? share : setbacks_ + share;
+}
+
+void Pacer::note_lost_rank(Time now) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(rank_lost_at_, now) + kTogether > now) return;
+  ranks_lost_ = now - began_ < kCatchUp ? 1 : ranks_lost_ + 1;
 }
 
 void Pacer::enlist(Rank rank) {
@@ -67,10 +83,14 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
   if (is_over_) return kNever;
   if (fixed_ >= 0s) return fixed_;
   const Seconds age = now - began_;
-  Seconds between_losses = age + kCalmBefore;
-  if (lost_ > 0) between_losses = (age + kHeadStart) / static_cast<double>(lost_);
-  between_losses *= static_cast<double>(live_) /
-                    static_cast<double>(std::clamp<std::size_t>(offer.machines, 1, live_));
+  const double exposure = static_cast<double>(std::clamp<std::size_t>(offer.machines, 1, live_)) /
+                          static_cast<double>(live_);
+  const std::size_t lost =
+      lost_ - lost_at_first_ + std::min<std::size_t>(lost_at_first_, 1) + ranks_lost_;
+  const double strikes = static_cast<double>(lost) * exposure + setbacks_;
+  const Seconds between_losses =
+      1 / std::max(strikes / (age + kHeadStart).count(), exposure / (age + kCalmBefore).count()) *
+      1s;
   const Seconds cost =
       offer.pause_ns > 0
           ? Seconds(Time(offer.pause_ns) + saver.last_work)

@@ -30,7 +30,11 @@ class Pacer {
       : fixed_(fixed), began_(now), has_room_(std::move(has_room)) {}
 
   // Of the job: those that it has now, and those that have crashed or been expelled.
-  void count_machines(std::size_t live, std::size_t lost);
+  void count_machines(std::size_t live, std::size_t lost, Time now);
+  // A loss on a live machine, which has sent this share of the job's savers back to their saves.
+  void note_setback(double share, Time now);
+  // One whose share nobody knows. Those that come together count as the loss of one machine.
+  void note_lost_rank(Time now);
 
   // The rank makes State or Queue calls. It has nothing to save until its next offer.
   void enlist(Rank rank);
@@ -100,6 +104,10 @@ class Pacer {
   bool is_over_ = false;
   std::size_t live_ = 1;
   std::size_t lost_ = 0;
+  std::size_t lost_at_first_ = 0;
+  std::size_t ranks_lost_ = 0;
+  Time rank_lost_at_ = Time::min();
+  double setbacks_ = 0;
   std::map<Rank, Saver> savers_;
   std::map<ContextId, Waiter> waiters_;
 };

@@ -301,7 +301,7 @@ void CheckpointStores::count_machines() {
     if (!directory.has_joined(machine) || directory.has_retired(machine)) continue;
     ++(is_final(context_.state(machine)) ? lost : live);
   }
-  pacer_->count_machines(live, lost);
+  pacer_->count_machines(live, lost, context_.clock.now().running);
 }
 
 void CheckpointStores::machine_changed(MachineId machine) {
