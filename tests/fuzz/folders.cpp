@@ -22,7 +22,8 @@ Catalog write_sound_packs(Input& input, Files& files) {
       if (!rest.empty()) pack.add_extent(rest);
       pack.end_segment(zeros * kExtentBytes + rest.size());
     }
-    catalog.entries[Name::of(std::to_string(number))] = {{1, number}, number, 0, pack.finish()};
+    catalog.add(Name::of(std::to_string(input.below(3))), {{1, number}, number, 0, pack.finish()},
+                2);
   }
   return catalog;
 }
@@ -41,7 +42,9 @@ void read_everything(Files& files) try {
   std::optional<Catalog> catalog = read_contents(files).catalog;
   if (!catalog) return;
   if (decode(encode(*catalog), "") != *catalog) std::abort();
-  for (const auto& [name, entry] : catalog->entries) verify(files, entry);
+  for (const auto& [name, saves] : catalog->entries) {
+    for (const Entry& entry : saves) verify(files, entry);
+  }
   std::set<PackId> unreadable;
   repack(files, *catalog, {{2, 0}, PackId::kRepacked, 1}, unreadable);
 } catch (const FileError& error) {

@@ -352,7 +352,7 @@ TEST(CheckpointFolders, DeleteThePacksOfAFailedOrAbandonedWriteBeforeGivingUp) {
     if (seed % 2 != 0) job.crash(static_cast<MachineId>(job.below(6)));
     site.close();
     ASSERT_FALSE(site.has_failed());
-    ASSERT_EQ(read_contents(site.folder).catalog.value().entries.at(job.name).step, 2);
+    ASSERT_EQ(read_contents(site.folder).catalog.value().entries.at(job.name)[0].step, 2);
   }
 }
 
@@ -482,7 +482,7 @@ TEST(CheckpointFolders, NameADamagedFileAndChangeNeitherItNorTheWindow) {
   Site site(1, 3);
   site.save_and_sync(1);
   const std::string pack = name_of(
-      read_contents(site.folder).catalog.value().entries.at(site.job.name).segments[0].pack);
+      read_contents(site.folder).catalog.value().entries.at(site.job.name)[0].segments[0].pack);
   site.folder.nodes.at(pack)->bytes.at(0) ^= std::byte{1};
   for (int job = 0; job < 2; ++job) {
     Story later(job, 4, 1, kSizes, &site.folder);

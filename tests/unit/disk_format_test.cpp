@@ -25,8 +25,8 @@ Checkpoints read_all(Files& files) {
   const Contents contents = read_contents(files);
   if (!contents.catalog && !contents.is_new()) throw FileError(contents.errors.begin()->second);
   Checkpoints all;
-  for (const auto& [name, entry] : contents.catalog.value_or(Catalog{}).entries) {
-    for (const Location& segment : entry.segments)
+  for (const auto& [name, saves] : contents.catalog.value_or(Catalog{}).entries) {
+    for (const Location& segment : saves.front().segments)
       all[name].push_back(read_segment(files, segment));
   }
   return all;
@@ -34,10 +34,12 @@ Checkpoints read_all(Files& files) {
 
 // One tenure, with a machine that writes its packs.
 struct Author {
-  Author(ModelFiles& its_files, std::uint64_t seed, std::optional<Tenure> its_tenure = {})
+  Author(ModelFiles& its_files, std::uint64_t seed, std::optional<Tenure> its_tenure = {},
+         std::size_t keep = 1)
       : files(its_files),
         random(seed),
-        tenure(its_tenure ? *its_tenure : Tenure{next_job_number(files), 0}) {
+        tenure(its_tenure ? *its_tenure : Tenure{next_job_number(files), 0}),
+        writer(files, tenure, {}, keep) {
     files.make_folder(name_of(tenure));
   }
 
@@ -81,7 +83,8 @@ struct Author {
     std::vector<CatalogWriter::Change> changes;
     auto next = locations.begin();
     for (const auto& [name, segments] : checkpoints) {
-      const Entry entry{{tenure.job, packs}, packs, 0, {next, next + std::ssize(segments)}};
+      const SaveId save{tenure.job, std::uint64_t{tenure.term} << 32 | packs};
+      const Entry entry{save, packs, 0, {next, next + std::ssize(segments)}};
       changes.push_back({name, segments.empty() ? std::nullopt : std::optional(entry)});
       next += std::ssize(segments);
     }
@@ -95,7 +98,7 @@ struct Author {
   ModelFiles& files;
   std::mt19937_64 random;
   Tenure tenure;
-  CatalogWriter writer{files, tenure};
+  CatalogWriter writer;
   std::uint32_t packs = 0;
 };
 
@@ -208,7 +211,7 @@ TEST(DiskFormat, TellsALaterVersionFromDamage) {
   ModelFiles files;
   Author(files, 1).writer.open();
   Data& bytes = files.nodes.at("catalog-2")->bytes;
-  bytes[8] = std::byte{2};
+  bytes[8] = std::byte{Catalog::kVersion + 1};
   EXPECT_EQ(read_contents(files).errors.at("catalog-2").code(), FileError::kDamaged);
   const std::uint64_t sum = checksum(Bytes(bytes).first(bytes.size() - 8));
   std::ranges::copy(wire::bytes_of(sum), bytes.end() - 8);
@@ -249,6 +252,58 @@ TEST(DiskFormat, HoldsTheOldOrTheNewAfterAPowerCutAtAnyStep) {
       // The next job goes on from whichever it finds.
     }
   }
+}
+
+using Histories = std::map<Name, std::vector<std::vector<Data>>>;
+
+Histories read_kept(Files& files) {
+  Histories all;
+  for (const auto& [name, saves] : read_contents(files).catalog.value_or(Catalog{}).entries) {
+    for (const Entry& entry : saves) {
+      std::vector<Data>& segments = all[name].emplace_back();
+      for (const Location& each : entry.segments) segments.push_back(read_segment(files, each));
+    }
+  }
+  return all;
+}
+
+// The first job leaves version 1, and each later one keeps another number of saves.
+TEST(DiskFormat, KeepsTheLastSavesThroughAPowerCutAtAnyStep) {
+  for (int seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    ModelFiles files;
+    std::mt19937_64 random(seed);
+    Histories before;
+    Histories after;
+    files.on_operation = [&](const std::string&) {
+      ModelFiles left = files.after_power_cut(random);
+      const Histories found = read_kept(left);
+      ASSERT_TRUE(found == before || found == after);
+    };
+    for (const std::size_t keep : {1, 3, 2}) {
+      Author author(files, random(), {}, keep);
+      for (int round = 0; round < 6; ++round, author.sweep()) {
+        const Checkpoints changes = author.draw(60);
+        for (const auto& [name, segments] : changes) {
+          after[name].insert(after[name].begin(), segments);
+          after[name].resize(std::min(after[name].size(), keep));
+          if (segments.empty()) after.erase(name);
+        }
+        author.store(changes);
+        before = after;
+      }
+    }
+    files.on_operation = nullptr;
+    ASSERT_TRUE(read_kept(files) == after);
+  }
+}
+
+TEST(DiskFormat, PushesNoSaveOutForOneThatIsWrittenAgain) {
+  const Name name = Name::of("a");
+  Catalog catalog;
+  for (const std::uint64_t serial : {1, 2, 3, 2}) catalog.add(name, {{1, serial}}, 3);
+  catalog.add(name, {{1, 1}, 7}, 1);
+  EXPECT_EQ(catalog.entries.at(name), (Saves{{{1, 3}}, {{1, 2}}, {{1, 1}, 7}}));
 }
 
 // The earlier one sleeps before some operation, while a later job or term does all its work.

@@ -4,7 +4,9 @@
 
 #include "base/format.hpp"
 #include "engine/disk/disk_threads.hpp"
+#include "launch/link/json.hpp"
 #include "launch/system/patience.hpp"
+#include "launch/watch/words.hpp"
 #include "protocol/disk/catalog_writer.hpp"
 #include "protocol/disk/image_names.hpp"
 
@@ -17,7 +19,19 @@ using disk::FileError;
 // With FolderClaim::release(), less than an agent gives its engine once the job is over.
 constexpr Time kLastLook = 2s;
 
-void open_catalog(const Say& say, engine::Folder& folder, std::uint32_t job) {
+void tell_of_going_back(const Say& say, const disk::Catalog& catalog, std::uint32_t job,
+                        std::int64_t step) {
+  Strings lacking;
+  for (const auto& [name, saves] : catalog.entries) {
+    if (catalog.to_restore(name, job, step) == nullptr) lacking.push_back(to_text(name.text()));
+  }
+  if (lacking.empty()) return;
+  say(formatted("the folder keeps no save of {} below step {}, so there is none to restore",
+                list_names(lacking), step));
+}
+
+void open_catalog(const Say& say, const KeptSaves& saves, engine::Folder& folder,
+                  std::uint32_t job) {
   disk::CatalogWriter writer(folder, {job, 0});
   try {
     writer.open();
@@ -31,6 +45,8 @@ void open_catalog(const Say& say, engine::Folder& folder, std::uint32_t job) {
   if (writer.catalog()->entries.empty() && disk::list_images(folder).empty()) {
     say(folder.path_of("") + " is new or empty, so there is no checkpoint to restore");
   }
+  if (saves.restore_before >= 0)
+    tell_of_going_back(say, *writer.catalog(), job, saves.restore_before);
 }
 
 }  // namespace
@@ -38,12 +54,15 @@ void open_catalog(const Say& say, engine::Folder& folder, std::uint32_t job) {
 CheckpointFolder::CheckpointFolder(const Plan& plan, MachineId self, const Say& say)
     : self_(self),
       slots_(plan.hosts[self].planned_slots()),
-      claim_(*new FolderClaim(plan, self, say,
-                              {disk::next_job_number, std::bind_front(open_catalog, say)})) {}
+      saves_(plan.saves),
+      claim_(*new FolderClaim(
+          plan, self, say, {disk::next_job_number, std::bind_front(open_catalog, say, saves_)})) {}
 
 protocol::checkpoint::Disk& CheckpointFolder::start_disk() {
   auto* disk = new engine::DiskThreads(claim_.folder(), claim_.hold(), self_, slots_);
   disk->owner_file = claim_.own_file();
+  disk->keep = saves_.keep;
+  if (saves_.restore_before >= 0) disk->restore_before = saves_.restore_before;
   // The disk's own threads may all be busy with a restore.
   std::thread([&claim = claim_, leads = leads_] {
     for (;; std::this_thread::sleep_for(kConfirmEvery)) {

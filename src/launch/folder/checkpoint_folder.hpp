@@ -23,6 +23,7 @@ class CheckpointFolder {
  private:
   const MachineId self_;
   const std::size_t slots_;
+  const KeptSaves saves_;
   FolderClaim& claim_;  // lasts as long as the process, since a thread may be stuck in it
   protocol::checkpoint::Disk* disk_ = nullptr;
   std::shared_ptr<std::atomic<bool>> leads_ = std::make_shared<std::atomic<bool>>();

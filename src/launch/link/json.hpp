@@ -31,11 +31,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EnsemblePlan, state_dir, prepare, check, stdi
                                    stall_after_s, attempt_timeout_s, leave_slow, program_path,
                                    member_count, member_names, max_restarts, max_retries,
                                    retry_failed, shows_progress)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeptSaves, keep, restore_before)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TeamPlan, size, span, max_restarts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, key, hosts, machine_of, teams, programs, environment,
                                    inheritance, commands, scheduler_job, output, limits, remote,
                                    bind_to, units_per_rank, interface, stand_ins, reads_stdin,
-                                   interactive, checkpoint_dir, members, age_s, ensemble)
+                                   interactive, checkpoint_dir, saves, members, age_s, ensemble)
 
 // MessagePack, whose strings may hold any bytes.
 std::string pack(const Json& value);

@@ -13,6 +13,7 @@ struct CommandLine {
   MachineId machines = 0;
   MachineId spare_machines = 0;
   std::string team_option;         // one that was given, and needs --team-size
+  std::string folder_option;       // likewise, and needs --checkpoint-dir
   std::size_t cores_per_rank = 0;  // from PE=N
   std::vector<HostEntry> hosts;
   std::string self;

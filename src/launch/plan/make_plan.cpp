@@ -35,6 +35,9 @@ void check_combination(const CommandLine& request) {
   }
   if (!request.team_option.empty() && !request.plan.has_teams())
     throw UserError(request.team_option + " is for teams, and needs --team-size");
+  if (!request.folder_option.empty() && request.plan.checkpoint_dir.empty() &&
+      !request.plan.is_ensemble())
+    throw UserError(request.folder_option + " is for saves on disk, and needs --checkpoint-dir");
   if (request.plan.remote.shell.empty()) throw UserError("--launcher-exec needs a command");
   if (request.launcher == "slurm" && !slurm::in_allocation()) {
     throw UserError("--launcher slurm works only inside an allocation; use salloc or sbatch");
@@ -211,6 +214,7 @@ void describe_launch(CommandLine& request) {
     commands.push_back({program.ranks, program.command, typed(program.environment), directory});
   }
   if (plan.has_teams()) commands.push_back(plan.teams);
+  if (!request.folder_option.empty()) commands.push_back(plan.saves);
   plan.commands = pack(commands);
   // The parts of an array, or of a heterogeneous job, have ids of their own beside the whole's.
   for (const char* name : {"SLURM_ARRAY_JOB_ID", "SLURM_JOB_ID_HET_GROUP_0", "SLURM_JOB_ID",

@@ -201,6 +201,17 @@ const std::vector<Option> kOptions = {
     {"--checkpoint-dir", "DIR",
      "also write checkpoints to DIR, which every host must see, for later jobs to restore",
      checkpoint_dir},
+    {"--checkpoint-keep", "N", "keep the last N saves of each checkpoint on disk (default: 1)",
+     [](GivenOption& use) {
+       use.request.plan.saves.keep = parse_integer(use.values[0], use.name, 1, 1'000'000);
+       use.request.folder_option = use.name;
+     }},
+    {"--restore-before", "STEP",
+     "take each earlier job's checkpoint from its newest save below this step",
+     [](GivenOption& use) {
+       use.request.plan.saves.restore_before = parse_integer(use.values[0], use.name, 0, INT64_MAX);
+       use.request.folder_option = use.name;
+     }},
     {"--grace", "SECONDS", "give ranks this long to save, after SIGTERM (default: 25)",
      [](GivenOption& use) {
        use.request.plan.limits.grace_s = parse_seconds(use.values[0], use.name, 0);

@@ -105,6 +105,12 @@ struct EnsemblePlan {
   bool shows_progress = false;
 };
 
+// Which saves a folder keeps, and which of them a job goes on from.
+struct KeptSaves {
+  std::uint32_t keep = 1;
+  std::int64_t restore_before = -1;  // a step, or negative for the last save
+};
+
 struct TeamPlan {
   Rank size = 0;       // 0 without teams
   MachineId span = 0;  // 0 for as few machines as can be
@@ -129,6 +135,7 @@ struct Plan {
   std::size_t units_per_rank = 1;  // of those that bind_to names
   std::string interface;
   std::string checkpoint_dir;  // an absolute path, or empty
+  KeptSaves saves;
   bool stand_ins = false;
   bool reads_stdin = true;
   bool interactive = false;  // the launcher's input is a terminal

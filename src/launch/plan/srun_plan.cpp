@@ -23,9 +23,10 @@ using mpi::port::kSrunOptionsVariable;
 // No rank can be respawned with this.
 constexpr const char* kUnknownCommand = "(the differing commands of srun's tasks)";
 // srun has settled what the other options of mpiexec are for.
-constexpr std::array kOptions{
-    "--checkpoint-dir", "--checkpoint-every", "--events", "--expel-after",   "--hold-limit",
-    "--iface",          "--key-file",         "--port",   "--start-timeout", "--timeout"};
+constexpr std::array kOptions{"--checkpoint-dir", "--checkpoint-every", "--checkpoint-keep",
+                              "--events",         "--expel-after",      "--hold-limit",
+                              "--iface",          "--key-file",         "--port",
+                              "--restore-before", "--start-timeout",    "--timeout"};
 
 CommandLine read_options() {
   // Here the limit also covers all that a program does before MPI_Init.

@@ -24,14 +24,19 @@ Json describe(const disk::Name& name, const disk::Entry& entry, const Strings& e
           {"bytes", bytes},      {"written", entry.written_at}, {"whole", errors.empty()}};
 }
 
-// A running job may replace or move a checkpoint while it is read. That is no damage.
-std::optional<disk::Entry> verify_latest(disk::Files& files, const disk::Name& name,
-                                         disk::Entry entry, Strings& errors) {
+// A running job may move a save while it is read, or let it go. That is no damage. Its name's
+// newest then stands in for it, if `is_newest`.
+std::optional<disk::Entry> verify_kept(disk::Files& files, const disk::Name& name,
+                                       disk::Entry entry, bool is_newest, Strings& errors) {
   while (!(errors = verify(files, entry)).empty()) {
     const std::optional<disk::Catalog> now = read_contents(files).catalog;
-    if (now && !now->entries.contains(name)) return std::nullopt;
-    if (!now || now->entries.at(name) == entry) break;
-    entry = now->entries.at(name);
+    if (!now) break;
+    const disk::Entry* listed = now->find(name, entry.save);
+    if (listed == nullptr && is_newest && now->entries.contains(name))
+      listed = &now->entries.at(name).front();
+    if (listed == nullptr) return std::nullopt;
+    if (*listed == entry) break;
+    entry = *listed;
   }
   return entry;
 }
@@ -72,12 +77,14 @@ Json inspect(disk::Files& files) {
     damage.insert(files.path_of(name) +
                   " is a damaged copy that a job has replaced; it may be deleted");
   }
-  for (const auto& [name, listed] : contents.catalog.value_or(disk::Catalog{}).entries) {
-    Strings errors;
-    const auto entry = verify_latest(files, name, listed, errors);
-    if (!entry) continue;
-    checkpoints.push_back(describe(name, *entry, errors));
-    damage.insert(errors.begin(), errors.end());
+  for (const auto& [name, saves] : contents.catalog.value_or(disk::Catalog{}).entries) {
+    for (const disk::Entry& listed : saves) {
+      Strings errors;
+      const auto entry = verify_kept(files, name, listed, &listed == saves.data(), errors);
+      if (!entry) continue;
+      checkpoints.push_back(describe(name, *entry, errors));
+      damage.insert(errors.begin(), errors.end());
+    }
   }
   Json found{{"checkpoints", checkpoints}};
   if (const Json windows = inspect_windows(files, damage); !windows.empty())

@@ -67,39 +67,37 @@ struct Cataloguer::Books {
 
   std::optional<disk::Entry> listed(const Name& name) const {
     const disk::Catalog* catalog = writer.catalog();
-    if (catalog == nullptr || !catalog->entries.contains(name)) return std::nullopt;
-    return catalog->entries.at(name);
+    const disk::Entry* entry =
+        catalog == nullptr ? nullptr : catalog->to_restore(name, job, shared.restore_before);
+    return entry == nullptr ? std::nullopt : std::optional(*entry);
   }
 
   // A save whose pack goes meanwhile is taken back. The last one's packs have not been swept yet.
   void commit(Batch& batch) {
     writer.open();
-    std::vector<CatalogWriter::Change> changes;
-    std::vector<std::pair<Item*, std::optional<disk::Entry>>> replaced;
+    std::vector<Item*> changing;
     disk::PackCheck before(files);
     for (Item& item : batch.items) {
       if (!item.entry && item.request.verb != Request::Verb::kDrop) continue;
       // An expelled registrar may not know that its successor has saved.
       const SaveId date = item.entry ? item.entry->save : SaveId{job, item.request.serial};
-      std::optional<disk::Entry> last = listed(item.name);
-      if (last && last->save > date) item.outcome = Outcome::kFileError;
+      if (const auto last = listed(item.name); last && last->save > date)
+        item.outcome = Outcome::kFileError;
       check(before, item, batch);
-      if (item.outcome != Outcome::kDone) continue;
-      changes.push_back({item.name, item.entry});
-      replaced.emplace_back(&item, std::move(last));
+      if (item.outcome == Outcome::kDone) changing.push_back(&item);
     }
-    writer.commit(changes);
-    std::map<Name, std::optional<disk::Entry>> whole;  // the last of each name
+    const disk::Catalog last = writer.catalog() != nullptr ? *writer.catalog() : disk::Catalog{};
+    const auto commit_changes = [&] {
+      std::vector<CatalogWriter::Change> changes;
+      changes.reserve(changing.size());
+      for (const Item* item : changing) changes.push_back({item->name, item->entry});
+      writer.commit_to(last, changes);
+    };
+    commit_changes();
     disk::PackCheck after(files);
-    bool any_gone = false;
-    for (const auto& [item, last] : replaced) {
-      check(after, *item, batch);
-      whole.try_emplace(item->name, last);
-      if (item->outcome == Outcome::kDone) whole[item->name] = item->entry;
-      any_gone |= item->outcome != Outcome::kDone;
-    }
-    for (auto& [name, entry] : changes) entry = whole.at(name);
-    if (any_gone) writer.commit(changes);
+    for (Item* item : changing) check(after, *item, batch);
+    const auto is_gone = [](const Item* item) { return item->outcome != Outcome::kDone; };
+    if (std::erase_if(changing, is_gone) > 0) commit_changes();
   }
 
   static void check(disk::PackCheck& packs, Item& item, Batch& batch) {
@@ -111,9 +109,9 @@ struct Cataloguer::Books {
   }
 
   // Names share packs, so the registrars of others must hear of it too.
-  static void add_damaged(const disk::Catalog& catalog, disk::PackCheck& packs, Batch& batch) {
-    for (const auto& [name, entry] : catalog.entries) {
-      Item item{name, {.serial = Reply::kUnasked}, entry};
+  void add_damaged(const disk::Catalog& catalog, disk::PackCheck& packs, Batch& batch) const {
+    for (const auto& [name, saves] : catalog.entries) {
+      Item item{name, {.serial = Reply::kUnasked}, listed(name)};
       check(packs, item, batch);
       if (item.outcome != Outcome::kDone) batch.items.push_back(std::move(item));
     }
@@ -137,9 +135,10 @@ struct Cataloguer::Books {
 
 Cataloguer::Cataloguer(Post& post, std::uint32_t term)
     : post_(post),
-      books_(std::make_shared<Books>(
-          Books{*post.disk, post.disk->files, post.disk->job,
-                CatalogWriter(post.disk->files, {post.disk->job, term}, post.disk->owner_file)})) {
+      books_(
+          std::make_shared<Books>(Books{*post.disk, post.disk->files, post.disk->job,
+                                        CatalogWriter(post.disk->files, {post.disk->job, term},
+                                                      post.disk->owner_file, post.disk->keep)})) {
   start_batch();
 }
 

@@ -49,7 +49,10 @@ class Disk {
 
   disk::Files& files;
   const std::uint32_t job;  // its number in the folder
-  std::string owner_file;   // see disk::require_owner(). It is set before any store is made
+  // These three are set before any store is made.
+  std::string owner_file;                      // see disk::require_owner()
+  std::size_t keep = 1;                        // saves of each name
+  std::optional<std::int64_t> restore_before;  // a step, for the saves of earlier jobs
   // The job has been warned of its end, so no save waits for others to be written with it.
   std::atomic<bool> hurried = false;
   // Every rank has finalized. A save that then cannot be written is given up, and fails the job.

@@ -10,7 +10,7 @@ constexpr std::array<char, 8> kMagic{'T', 'I', 'D', 'E', 'L', 'O', 'C', 'K'};
 // Every version starts with these, and ends with the checksum of all that is before it.
 struct Start {
   std::array<char, 8> magic = kMagic;
-  std::uint64_t version = Catalog::kVersion;
+  std::uint64_t version = 0;
 };
 
 struct Head {
@@ -34,7 +34,7 @@ bool is_sound(const EntryHead& head) {
          head.step >= 0 && head.segments > 0;
 }
 
-bool take_entry(Bytes& bytes, Catalog& catalog) {
+bool take_entry(Bytes& bytes, Catalog& catalog, std::uint64_t version) {
   const auto head = wire::take<EntryHead>(bytes);
   if (!head || !is_sound(*head)) return false;
   Entry entry{head->save, head->step, head->written_at};
@@ -43,15 +43,50 @@ bool take_entry(Bytes& bytes, Catalog& catalog) {
     if (!segment || !segment->is_sound()) return false;
     entry.segments.push_back(*segment);
   }
-  return catalog.entries.emplace(head->name, std::move(entry)).second;
+  Saves& saves = catalog.entries[head->name];
+  if (!saves.empty() && (version == 1 || saves.back().save <= entry.save)) return false;
+  saves.push_back(std::move(entry));
+  return true;
+}
+
+template <class Predicate>
+const Entry* newest(const Catalog& catalog, const Name& name, Predicate is_wanted) {
+  const auto saves = catalog.entries.find(name);
+  if (saves == catalog.entries.end()) return nullptr;
+  const auto found = std::ranges::find_if(saves->second, is_wanted);
+  return found == saves->second.end() ? nullptr : &*found;
 }
 
 }  // namespace
 
+void Catalog::add(const Name& name, const Entry& entry, std::size_t keep) {
+  Saves& saves = entries[name];
+  const auto place = std::ranges::lower_bound(saves, entry.save, std::greater{}, &Entry::save);
+  if (place != saves.end() && place->save == entry.save) {
+    *place = entry;
+    return;
+  }
+  saves.insert(place, entry);
+  saves.resize(std::min(saves.size(), keep));
+}
+
+const Entry* Catalog::find(const Name& name, SaveId save) const {
+  return newest(*this, name, [&](const Entry& each) { return each.save == save; });
+}
+
+const Entry* Catalog::to_restore(const Name& name, std::uint32_t job,
+                                 std::optional<std::int64_t> before) const {
+  return newest(*this, name, [&](const Entry& each) {
+    return each.save.job == job || !before || each.step < *before;
+  });
+}
+
 std::set<PackId> Catalog::packs() const {
   std::set<PackId> all;
-  for (const auto& [name, entry] : entries) {
-    for (const Location& segment : entry.segments) all.insert(segment.pack);
+  for (const auto& [name, saves] : entries) {
+    for (const Entry& entry : saves) {
+      for (const Location& segment : entry.segments) all.insert(segment.pack);
+    }
   }
   return all;
 }
@@ -63,11 +98,16 @@ std::vector<std::byte> encode(const Catalog& catalog) {
     bytes.resize(bytes.size() + more.size());
     std::ranges::copy(more, bytes.end() - std::ssize(more));
   };
-  append(Start{});
-  append(Head{catalog.folder, catalog.serial, catalog.entries.size()});
-  for (const auto& [name, entry] : catalog.entries) {
-    append(EntryHead{name, entry.save, entry.step, entry.written_at, entry.segments.size()});
-    for (const Location& segment : entry.segments) append(segment);
+  std::uint64_t entries = 0;
+  for (const auto& [name, saves] : catalog.entries) entries += saves.size();
+  // With one save for each name, a folder of version 1 stays as it is, even on a full disk.
+  append(Start{.version = entries == catalog.entries.size() ? 1 : Catalog::kVersion});
+  append(Head{catalog.folder, catalog.serial, entries});
+  for (const auto& [name, saves] : catalog.entries) {
+    for (const Entry& entry : saves) {
+      append(EntryHead{name, entry.save, entry.step, entry.written_at, entry.segments.size()});
+      for (const Location& segment : entry.segments) append(segment);
+    }
   }
   append(checksum(bytes));
   return bytes;
@@ -87,7 +127,8 @@ Catalog decode(Bytes bytes, const std::string& path) {
   Head head;
   require(wire::take_into(head, bytes));
   Catalog catalog{.serial = head.serial, .folder = head.folder};
-  while (catalog.entries.size() < head.entries) require(take_entry(bytes, catalog));
+  for (std::uint64_t i = 0; i < head.entries; ++i)
+    require(take_entry(bytes, catalog, start.version));
   require(bytes.empty());
   return catalog;
 }

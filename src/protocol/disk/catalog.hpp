@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "protocol/disk/pack.hpp"
@@ -31,14 +32,25 @@ struct Entry {
   bool operator==(const Entry&) const = default;
 };
 
+// Those that a folder keeps of one name, the newest first. There is at least one.
+using Saves = std::vector<Entry>;
+
 struct Catalog {
-  static constexpr std::uint64_t kVersion = 1;
+  static constexpr std::uint64_t kVersion = 2;
   static constexpr std::uint64_t kFirstSerial = 1;  // of the empty one that a folder starts with
 
   std::uint64_t serial = kFirstSerial;
-  std::map<Name, Entry> entries;
+  std::map<Name, Saves> entries;
   std::uint64_t folder = 0;  // drawn for its first catalog, so that another folder's is told apart
 
+  // A save that is listed already only gets the new entry. Any other pushes out all but the newest
+  // `keep` of its name.
+  void add(const Name& name, const Entry& entry, std::size_t keep);
+  // Null if it is not listed.
+  const Entry* find(const Name& name, SaveId save) const;
+  // The one that a restore in that job gets: its own last, or else the newest below that step.
+  const Entry* to_restore(const Name& name, std::uint32_t job,
+                          std::optional<std::int64_t> before) const;
   std::set<PackId> packs() const;
   bool operator==(const Catalog&) const = default;
 };

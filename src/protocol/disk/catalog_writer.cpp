@@ -101,11 +101,16 @@ void CatalogWriter::open() {
 
 void CatalogWriter::commit(const std::vector<Change>& changes) {
   open();
+  commit_to(*catalog_, changes);
+}
+
+void CatalogWriter::commit_to(Catalog next, const std::vector<Change>& changes) {
   earlier_tenures();
-  Catalog next = *catalog_;
+  next.serial = catalog_->serial;
   for (const auto& [name, entry] : changes) {
     if (entry) {
-      (next.entries[name] = *entry).written_at = files_.seconds_since_1970();
+      next.add(name, {entry->save, entry->step, files_.seconds_since_1970(), entry->segments},
+               keep_);
     } else {
       next.entries.erase(name);
     }

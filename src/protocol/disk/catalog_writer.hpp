@@ -19,14 +19,15 @@ class CatalogWriter {
  public:
   enum class Right : std::uint8_t { kHeld, kPassedOnInJob, kPassedToOtherJob };
 
-  // What a name is to have: an entry, or none.
+  // A save of the name, or none for the drop of all its saves.
   struct Change {
     Name name;
     std::optional<Entry> entry;
   };
 
-  CatalogWriter(Files& files, Tenure tenure, std::string owner_file = {})
-      : files_(files), tenure_(tenure), owner_file_(std::move(owner_file)) {}
+  // It keeps the last `keep` saves of each name that it saves.
+  CatalogWriter(Files& files, Tenure tenure, std::string owner_file = {}, std::size_t keep = 1)
+      : files_(files), tenure_(tenure), owner_file_(std::move(owner_file)), keep_(keep) {}
 
   // Takes the folder over, unless it has. A new one gets its first catalog. Throws FileError.
   void open();
@@ -39,6 +40,8 @@ class CatalogWriter {
   // Once this returns, the catalog with these changes survives a power cut and the loss of any one
   // file. After a FileError the folder has all of them or none, and catalog() has none.
   void commit(const std::vector<Change>& changes);
+  // The same, but it makes the changes to `next`, which was catalog() since the last sweep.
+  void commit_to(Catalog next, const std::vector<Change>& changes);
   // Deletes the packs that no catalog lists or will. Of those that this tenure's machines wrote, it
   // deletes only what `is_spent`.
   void sweep(const std::function<bool(const PackId&)>& is_spent);
@@ -60,6 +63,7 @@ class CatalogWriter {
   Files& files_;
   const Tenure tenure_;
   const std::string owner_file_;
+  const std::size_t keep_;
   Right right_ = Right::kHeld;
   std::optional<Catalog> catalog_;
   std::vector<std::byte> stored_;       // catalog_, if it has been synced in both copies

@@ -10,8 +10,8 @@ bool has_saves(Files& files, const Catalog& catalog, const std::map<Name, SaveId
   PackCheck packs(files);
   for (const auto& [name, save] : saves) {
     const auto found = catalog.entries.find(name);
-    if (found == catalog.entries.end() || found->second.save < save) return false;
-    packs.require(found->second);
+    if (found == catalog.entries.end() || found->second.front().save < save) return false;
+    packs.require(found->second.front());
   }
   return true;
 } catch (const FileError& error) {
@@ -69,8 +69,8 @@ void PackCheck::require(const Entry& entry) {
 }
 
 JobsSaves::JobsSaves(const Catalog& catalog, std::uint32_t job) : folder(catalog.folder) {
-  for (const auto& [name, entry] : catalog.entries) {
-    if (entry.save.job == job) by_name.emplace(name, entry.save);
+  for (const auto& [name, saves] : catalog.entries) {
+    if (saves.front().save.job == job) by_name.emplace(name, saves.front().save);
   }
 }
 

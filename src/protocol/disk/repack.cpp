@@ -18,13 +18,15 @@ struct Use {
 
 std::vector<Location*> choose(Catalog& catalog, const std::set<PackId>& unreadable) {
   std::map<PackId, Use> packs;
-  for (auto& [name, entry] : catalog.entries) {
-    for (Location& segment : entry.segments) {
-      if (unreadable.contains(segment.pack)) continue;
-      Use& use = packs[segment.pack];
-      use.used += segment.bytes;
-      use.unused = segment.pack_bytes - std::min(use.used, segment.pack_bytes);
-      use.segments.push_back(&segment);
+  for (auto& [name, saves] : catalog.entries) {
+    for (Entry& entry : saves) {
+      for (Location& segment : entry.segments) {
+        if (unreadable.contains(segment.pack)) continue;
+        Use& use = packs[segment.pack];
+        use.used += segment.bytes;
+        use.unused = segment.pack_bytes - std::min(use.used, segment.pack_bytes);
+        use.segments.push_back(&segment);
+      }
     }
   }
   Use all;
