@@ -93,6 +93,18 @@ Plan storm_plan(Random& random, std::size_t machines, int count) {
   return plan;
 }
 
+Plan exodus_plan(Random& random, std::size_t machines) {
+  Plan plan = quiet_plan(machines);
+  plan.job.machine_of = {0};
+  plan.loaded = random.chance(0.5);
+  const Time longest_gap = random.pick<Time>({1ms, 20ms, 50ms, 200ms});
+  Time at = random.between(0s, 2s);
+  for (MachineId machine = 1; machine < machines; ++machine)
+    add_drain(plan, at += random.between(0s, longest_gap), machine);
+  plan.finish = at + 15s;
+  return plan;
+}
+
 Plan joins_in_delay_plan(Random& random, std::size_t machines) {
   Plan plan = quiet_plan(machines);
   plan.loss = 0.01;

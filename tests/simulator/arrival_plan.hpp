@@ -29,6 +29,8 @@ Plan joins_plan(Random& random, std::size_t machines);
 Plan storm_plan(Random& random, std::size_t machines, int count);
 // A machine is cut off while the other two admit three more. Those two crash, and the cut heals.
 Plan sponsors_crash_plan(Random& random);
+// All machines but the first are drained, one right after another.
+Plan exodus_plan(Random& random, std::size_t machines);
 // Several hosts join while every path is delayed alike.
 Plan joins_in_delay_plan(Random& random, std::size_t machines);
 

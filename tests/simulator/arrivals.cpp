@@ -135,6 +135,7 @@ void Arrivals::retired(const Node& node, MachineId id) {
               !simulation_.later.runs_on(id),
           "m{} has retired while a rank ran there", id);
   if (node.id == id) simulation_.statistics.count("machines that retired");
+  if (node.id == 0) simulation_.statistics.count("retirements that the first machine saw");
 }
 
 }  // namespace tidelock::simulator

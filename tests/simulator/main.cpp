@@ -54,6 +54,7 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "teams") return teams_plan(random, options.machines);
   if (options.scenario == "joins") return joins_plan(random, options.machines);
   if (options.scenario == "storm") return storm_plan(random, options.machines, options.trials);
+  if (options.scenario == "exodus") return exodus_plan(random, options.machines);
   if (options.scenario == "sponsors-crash") return sponsors_crash_plan(random);
   if (options.scenario == "joins-in-delay") return joins_in_delay_plan(random, options.machines);
   if (options.scenario == "unheard-end") return unheard_end_plan(random, options.machines);
@@ -157,7 +158,7 @@ int main(int argc, char** argv) try {
   for (const auto& [name, kind] : tidelock::simulator::kSicknesses) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"worlds", "series", "joins", "storm", "sponsors-crash"});
   scenarios.insert(scenarios.end(),
-                   {"joins-in-delay", "slow", "in-a-row", "silent-start", "overload"});
+                   {"joins-in-delay", "exodus", "slow", "in-a-row", "silent-start", "overload"});
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"rush", "attempts", "teams", "unheard-end", "unheard-death"});
   scenarios.insert(scenarios.end(), {"full-link", "full-link-loss", "shared-link"});

@@ -28,6 +28,11 @@ def test_a_machine_that_missed_the_joins_does_not_go_on_as_the_last_survivor(mpi
     assert figure(output, NO_MAJORITY) == 10
 
 
+def test_all_machines_but_one_retire_at_once(mpi):
+    output = simulate(mpi, "exodus", "--machines", 24, "--seeds", 20)
+    assert figure(output, "retirements that the first machine saw") == 23 * 20
+
+
 def test_a_job_outlives_its_machines_many_times_over(mpi):
     output = simulate(mpi, "storm", "--machines", 12, "--trials", 50)
     assert figure(output, "machines that retired") == 16

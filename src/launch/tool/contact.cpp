@@ -35,9 +35,13 @@ JobNote choose_job(const std::string& id) {
                   1);
 }
 
-std::size_t count_live(const Json& job) {
-  return std::ranges::count_if(job.at("machines"),
-                               [](const Json& machine) { return machine.at("state") == "live"; });
+// A machine that has left the job may still answer, with what it knew when it left. Of the others,
+// one that is cut off knows least.
+std::pair<bool, std::size_t> knowledge_of(const Json& job) {
+  const auto is_live = [](const Json& machine) { return machine.at("state") == "live"; };
+  const Json& machines = job.at("machines");
+  return {is_live(machines.at(job.at("self").get<MachineId>())),
+          std::ranges::count_if(machines, is_live)};
 }
 
 // Many systems map their own name to a loopback address, which means another host elsewhere.
@@ -51,6 +55,7 @@ Json description_from(const Survey::Respondent& respondent) {
 
 Contact ask(const Key& key, const std::vector<Callee>& callees, const std::string& first_name) {
   std::string trouble;
+  std::optional<Json> from_leaver;
   for (std::size_t first = 0; first < callees.size(); first += kAskedAtOnce) {
     const std::size_t end = std::min(first + kAskedAtOnce, callees.size());
     engine::Poller poller;
@@ -59,17 +64,21 @@ Contact ask(const Key& key, const std::vector<Callee>& callees, const std::strin
     end < callees.size() ? survey.wait(kAnswerWithin, 1)
                          : survey.wait_through_queues(kAnswerWithin, 1);
     survey.wait(100ms);
-    // A machine that is cut off knows least.
     const Survey::Respondent* best = nullptr;
     for (const Survey::Respondent& respondent : survey.respondents()) {
       if (respondent.answers.empty()) continue;
-      if (best == nullptr || count_live(respondent.answers[0]) > count_live(best->answers[0])) {
+      if (best == nullptr || knowledge_of(respondent.answers[0]) > knowledge_of(best->answers[0])) {
         best = &respondent;
       }
     }
-    if (best != nullptr) return {key, description_from(*best)};
+    if (best != nullptr) {
+      Json job = description_from(*best);
+      if (knowledge_of(job).first) return {key, std::move(job)};
+      if (!from_leaver) from_leaver = std::move(job);
+    }
     if (first == 0) trouble = survey.respondents().front().trouble();
   }
+  if (from_leaver) return {key, std::move(*from_leaver)};
   throw UserError(formatted("cannot ask {} at {}{}: {}", first_name, to_string(callees[0].address),
                             callees.size() > 1 ? ", or any other machine" : "", trouble),
                   1);
