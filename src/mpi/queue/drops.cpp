@@ -49,17 +49,20 @@ void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tas
 void Drops::begin(protocol::queue::Task task) {
   const std::string name = checkpoint_name(queue_, task);
   if (name.size() > Name::kLongest) return dropped_.push_back(task);
-  const Outcome outcome = checkpoint::run_alone(request(checkpoint::Task::kForget, name)).outcome;
-  if (port::channel.page->folder_job == 0) {
-    if (outcome == Outcome::kDone) dropped_.push_back(task);
-    return;
-  }
-  unsynced_.push_back(task);
+  checkpoint::await_results_of_saves(Name::of(name));
+  forgetting_.emplace_back(task, request(checkpoint::Task::kForget, name));
   schedule();
   advance();
 }
 
 void Drops::advance() {
+  forgetting_.remove_if([this](auto& each) {
+    const std::optional<bool> is_forgotten = test(each.second);
+    const bool has_folder = port::channel.page->folder_job != 0;
+    if (has_folder ? is_forgotten.has_value() : is_forgotten == true)
+      (has_folder ? unsynced_ : dropped_).push_back(each.first);
+    return is_forgotten.has_value();
+  });
   if (const std::optional<wire::MirrorOutcome> outcome = sync_ ? sync_->test() : std::nullopt) {
     sync_.reset();
     if (outcome != wire::MirrorOutcome::kDone) syncing_.clear();
@@ -75,11 +78,11 @@ void Drops::advance() {
     if (is_dropped == true) dropped_.push_back(each.first);
     return is_dropped.has_value();
   });
-  if (!sync_ && dropping_.empty()) unschedule();
+  if (is_idle()) unschedule();
 }
 
 void Drops::await() const {
-  port::wait_until([this] { return !sync_ && dropping_.empty(); },
+  port::wait_until([this] { return is_idle(); },
                    [] { return port::Awaited{port::Activity::kCollective}; });
 }
 

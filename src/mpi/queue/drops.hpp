@@ -1,5 +1,5 @@
 // Drops the checkpoints of tasks that are done: from memory at once, and from the checkpoint folder
-// once that has their results. No call but MPI_Finalize waits for the disk.
+// once that has their results. No call but MPI_Finalize waits for either.
 #pragma once
 
 #include <list>
@@ -30,13 +30,17 @@ class Drops final : message::Task {
   Tasks take_dropped() { return std::exchange(dropped_, {}); }
 
  private:
+  using Calls = std::list<std::pair<protocol::queue::Task, checkpoint::CheckpointCall>>;
+
   void advance() override;
+  bool is_idle() const { return forgetting_.empty() && !sync_ && dropping_.empty(); }
 
   const std::string queue_;
+  Calls forgetting_;
   Tasks unsynced_;
   Tasks syncing_;  // their results were safe before `sync_` began
   std::optional<rma::MirrorCall> sync_;
-  std::list<std::pair<protocol::queue::Task, checkpoint::CheckpointCall>> dropping_;
+  Calls dropping_;
   Tasks dropped_;
 };
 

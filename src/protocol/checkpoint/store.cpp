@@ -113,25 +113,32 @@ void CheckpointStore::spread_news() {
   const std::uint32_t term = post_.cataloguer_term();
   if (post_.disk != nullptr && post_.cataloguer(term) == post_.self) cataloguer(term);
   for (auto& [name, registrar] : registrars_) registrar.machines_changed();
-  review_due_ = true;
+  review_names();
   tick();
 }
 
-void CheckpointStore::tick() {
-  if (cataloguer_ && !expelled()) cataloguer_->tick();
-  if (!std::exchange(review_due_, false) || expelled()) return;
-  for (auto next = registrars_.begin(); next != registrars_.end();) advance(next++);
+void CheckpointStore::review_names() {
+  for (const auto& [name, registrar] : registrars_) due_.insert(due_.end(), name);
 }
 
-void CheckpointStore::advance(Registrars::iterator registrar) {
-  registrar->second.advance();
-  review_due_ |= registrar->second.wants_tick();
-  if (registrar->second.is_moving_list()) {
-    moving_.insert(registrar->first);
-  } else {
-    moving_.erase(registrar->first);
-  }
-  if (registrar->second.unneeded()) registrars_.erase(registrar);
+void CheckpointStore::tick() {
+  const std::set<Name> due = std::exchange(due_, {});
+  if (expelled()) return;
+  if (cataloguer_) cataloguer_->tick();
+  for (const Name& name : due) advance(registrars_.find(name));
+}
+
+void CheckpointStore::advance(Registrars::iterator place) {
+  Registrar& registrar = place->second;
+  registrar.advance();
+  const bool is_needed = !registrar.unneeded();
+  const auto note = [&](std::set<Name>& names, bool is_among) {
+    is_among && is_needed ? void(names.insert(place->first)) : void(names.erase(place->first));
+  };
+  note(due_, registrar.wants_tick());
+  note(moving_, registrar.is_moving_list());
+  note(endangered_, registrar.awaits_repair());
+  if (!is_needed) registrars_.erase(place);
 }
 
 void CheckpointStore::work(Effort allowance) {

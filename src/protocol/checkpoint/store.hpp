@@ -35,14 +35,11 @@ class CheckpointStore {
   bool is_moving_lists() const { return !moving_.empty() && !expelled(); }
   // Its machine is draining, and no checkpoint would be less safe without this store.
   bool is_drained() const;
-  bool knows_of_repairs() const {
-    return std::ranges::any_of(registrars_,
-                               [](const auto& each) { return each.second.awaits_repair(); });
-  }
-  bool wants_tick() const { return review_due_ || (cataloguer_ && cataloguer_->wants_tick()); }
+  bool knows_of_repairs() const { return !endangered_.empty(); }
+  bool wants_tick() const { return !due_.empty() || (cataloguer_ && cataloguer_->wants_tick()); }
   void tick();
   // Drops those that the host has retired.
-  void review_names() { review_due_ = true; }
+  void review_names();
 
   // Only work() compares, sends, merges and frees copies, and about `allowance` of that each time.
   bool busy() const { return !expelled() && copies_.busy(); }
@@ -63,8 +60,10 @@ class CheckpointStore {
   Copies copies_{post_, calls_};
   Notices notices_{post_};
   Registrars registrars_;
-  bool review_due_ = false;  // at one of them
+  // Some of their names, so that only news of a machine costs in proportion to all.
+  std::set<Name> due_;  // at the next tick
   std::set<Name> moving_;
+  std::set<Name> endangered_;
   std::optional<Cataloguer> cataloguer_;
 };
 
