@@ -310,6 +310,7 @@ class Machine : Membership::Host,
   void machine_added(MachineId machine, std::uint64_t token) override;
   void machine_joined(MachineId machine) override;
   void machine_established(MachineId machine) override;
+  void write_off_failures() override;
   void admission_refused(std::uint64_t token, const std::string& why) override;
   // new_ranks.cpp
   bool take_request(const wire::Record& record);

@@ -54,6 +54,10 @@ void Machine::machine_established(MachineId machine) {
   });
 }
 
+void Machine::write_off_failures() {
+  post([this] { stores_.write_off_failures(); });
+}
+
 void Machine::note_replaced(MachineId machine) {
   tell_membership(&Membership::announce_replaced, machine);
 }

@@ -311,6 +311,38 @@ TEST(CheckpointCensus, ADropWhoseRankDiedLeavesNoWitness) {
   EXPECT_GT(tried, 50);
 }
 
+// The restore comes at any step after the loss, so also as soon as the failures are written off.
+TEST(CheckpointCensus, FindsACheckpointWheneverItsListersAreWrittenOff) {
+  int tried = 0;
+  for (int seed = 0; seed < 600; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 1, {900});
+    story.writes_off_failures = true;
+    const std::set<MachineId> lost = listers_of(story);
+    if (lost.contains(0) || lost.contains(6)) continue;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    for (const MachineId machine : lost) story.crash(machine);
+    story.run(20 + seed / 8);
+    const ModelCall& restore = story.restore(1);
+    story.run();
+    ASSERT_EQ(story.restored(restore), 1);
+    ++tried;
+  }
+  EXPECT_GT(tried, 200);
+}
+
+TEST(CheckpointCensus, IsNotTakenForFailuresThatAreWrittenOff) {
+  for (const bool is_written_off : {false, true}) {
+    Story story(1, kMachines, 1, {900});
+    story.writes_off_failures = is_written_off;
+    for (const MachineId machine : listers_of(story)) story.crash(machine);
+    story.run();
+    story.receivers.clear();
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    EXPECT_EQ(story.receivers.size() == kMachines - 3, !is_written_off);
+  }
+}
+
 TEST(CheckpointCensus, MissesAnUnwrittenSaveThatLeftNoCopyAndNoList) {
   for (int seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);

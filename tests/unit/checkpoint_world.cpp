@@ -133,7 +133,8 @@ bool CheckpointWorld::step() {
       node.news.pop_front();
     });
   }
-  if (may_establish()) {
+  if (writes_off_failures && write_off()) return true;
+  if (established_ < directory_.machines() && are_lists_at_rest()) {
     established_ = static_cast<MachineId>(directory_.machines());
     tell_all([count = established_](CheckpointStore& store) { store.set_established(count); });
     return true;
@@ -309,8 +310,19 @@ MachineId CheckpointWorld::join(std::optional<MachineId> as) {
   return machine;
 }
 
-bool CheckpointWorld::may_establish() const {
-  return established_ < directory_.machines() && std::ranges::all_of(nodes_, [&](const Node& node) {
+bool CheckpointWorld::write_off() {
+  written_off_.resize(lost_.size());
+  if (written_off_ == lost_ || !are_lists_at_rest()) return false;
+  tell_all([lost = written_off_ = lost_](CheckpointStore& store) {
+    for (MachineId machine = 0; machine < lost.size(); ++machine) {
+      if (lost[machine]) store.write_off(machine);
+    }
+  });
+  return true;
+}
+
+bool CheckpointWorld::are_lists_at_rest() const {
+  return std::ranges::all_of(nodes_, [&](const Node& node) {
            return lost_[node.machine] || (node.news.empty() && !node.store.is_moving_lists());
          });
 }

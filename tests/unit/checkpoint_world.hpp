@@ -2,6 +2,7 @@
 // news.
 #pragma once
 
+#include <cstdlib>
 #include <deque>
 #include <functional>
 #include <list>
@@ -104,6 +105,8 @@ class CheckpointWorld {
   bool disk_is_stuck = false;
   bool stores_work = true;  // or else they only take records
   bool has_slow_paths = true;
+  // At some step once the stores allow it.
+  bool writes_off_failures = std::getenv("TEST_WRITING_OFF") != nullptr;
   std::int64_t records = 0;
   std::int64_t bytes_between_machines = 0;
   std::set<MachineId> receivers;  // of records
@@ -152,7 +155,8 @@ class CheckpointWorld {
   bool is_slow(Rank from, Rank to) const;
   void announce(MachineId machine, MachineState state);
   void tell_all(const News& news, std::optional<MachineId> but = {});
-  bool may_establish() const;
+  bool are_lists_at_rest() const;
+  bool write_off();
   void deliver(Rank from, Rank to);
   void offer_moves(ModelCall& call, std::vector<Action>& actions);
   void leave(ModelCall& call, ModelCall::Member& member);
@@ -170,6 +174,7 @@ class CheckpointWorld {
   std::vector<std::int64_t> limits_;
   std::vector<bool> crashed_;
   std::vector<bool> lost_;
+  std::vector<bool> written_off_;
   std::vector<bool> silent_;
   std::vector<Readiness> readiness_;
   std::vector<bool> killed_;

@@ -158,7 +158,7 @@ void Registrar::note_trace(StoreId from, const Holding& holding) {
 // A call may come ahead of every Holding. Even a save must find the last one, to put it in doubt.
 bool Registrar::needs_census() const {
   if (has_list() || has_had_census_) return false;
-  return !found_.empty() || (!calls_.empty() && post_.layout.may_have_lost_list(name_));
+  return !found_.empty() || (!calls_.empty() && post_.layout.may_lack_list(name_));
 }
 
 void Registrar::start_census() {

@@ -57,6 +57,7 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   }
   Slot& slot = slots_[{name, order.segment}];
   slot.term = post_.term(name);
+  unclaimed_.erase({name, order.segment});
   slot.reach = order.reach;
   slot.listing = order.listing;
   slot.next = order.next;
@@ -171,7 +172,9 @@ void Copies::machines_changed() {
   end_unwanted_inflows();
   for (auto& [key, slot] : slots_) {
     const auto [term, registrar] = post_.layout.head(key.first);
-    if (std::exchange(slot.term, term) != term) report(registrar, key, slot);
+    if (std::exchange(slot.term, term) == term) continue;
+    report(registrar, key, slot);
+    unclaimed_.insert(key);
   }
 }
 

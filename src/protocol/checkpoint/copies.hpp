@@ -26,6 +26,7 @@ class Copies {
   void capture(const wire::CheckpointCall& call, std::int64_t size);
   void machines_changed();
   bool holds_any() const;
+  bool awaits_registrars() const { return !unclaimed_.empty(); }
 
   bool busy() const;
   void work(Effort& allowance);
@@ -125,6 +126,7 @@ class Copies {
   const Allocate allocate_ = [this](std::size_t bytes) { return post_.host.allocate(bytes); };
 
   std::map<Key, Slot> slots_;
+  std::set<Key> unclaimed_;  // reported to a new registrar, which answers once it has a whole list
   std::list<Capture> captures_;
   std::list<Duty> inflows_;
   std::list<Outflow> outflows_;

@@ -191,12 +191,12 @@ std::vector<StoreId> Layout::within(const Name& name, const Reach& reach) const 
 }
 
 // They would all have been ahead of every living machine that the job had by then.
-bool Layout::may_have_lost_list(const Name& name) const {
+bool Layout::may_have_lost_list(const Name& name, bool ever) const {
   std::set<MachineId> lost;
   MachineId oldest_living = machines();
   line_.walk(name, established_, machines(), [&](MachineId machine, Line::Position) {
     if (failed({machine})) {
-      lost.insert(machine);
+      if (ever || !machines_[machine].is_written_off) lost.insert(machine);
     } else {
       oldest_living = std::min(oldest_living, machine);
     }

@@ -37,6 +37,8 @@ class Layout {
   void set_readiness(MachineId machine, Readiness readiness);
   // That many machines are: see Line.
   void set_established(std::uint32_t count);
+  // It has failed, and every name with a copy left has since been given a whole list.
+  void write_off(MachineId machine) { machines_[machine].is_written_off = true; }
   // Another store knew it first. What it shows is final and never mistaken, so hearsay will do.
   void hear_term(const Name& name, Term heard);
   // Whether one of them has changed anything since news was last taken.
@@ -73,7 +75,9 @@ class Layout {
   // Those that have not failed, in the order of their positions.
   std::vector<StoreId> within(const Name& name, const Reach& reach) const;
   // Whether the name may have had a list whose holders have all failed.
-  bool may_have_lost_list(const Name& name) const;
+  bool may_have_lost_list(const Name& name) const { return may_have_lost_list(name, true); }
+  // The same, and that list may have yet to be made again.
+  bool may_lack_list(const Name& name) const { return may_have_lost_list(name, false); }
   // Whether these machines may have been the only holders of some name's list.
   bool may_have_listed_alone(const std::vector<MachineId>& lost) const;
 
@@ -105,6 +109,7 @@ class Layout {
     std::uint32_t host = 0;  // in the order of the hosts. One that joins again keeps its number
     MachineState state = MachineState::kLive;
     Readiness readiness = Readiness::kReady;
+    bool is_written_off = false;
   };
 
   // The machines that have not failed, in the order of their hosts.
@@ -119,6 +124,7 @@ class Layout {
   bool is(MachineId id, Readiness readiness) const { return machines_[id].readiness == readiness; }
   bool stays(MachineId id) const { return machines_[id].readiness < Readiness::kDraining; }
   void learn_of(MachineId machine);
+  bool may_have_lost_list(const Name& name, bool ever) const;
   StoreId store_for(const Name& name, MachineId machine) const;
   const Ring& ring() const;
   int separation(MachineId one, MachineId other) const;

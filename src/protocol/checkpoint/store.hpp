@@ -31,8 +31,12 @@ class CheckpointStore {
   void machine_changed(MachineId machine, MachineState state, Readiness readiness);
   void set_established(std::uint32_t machines) { post_.layout.set_established(machines); }
   void spread_news();
-  // Since the last news, some list here has yet to reach those that are now to hold it.
-  bool is_moving_lists() const { return !moving_.empty() && !expelled(); }
+  void write_off(MachineId machine) { post_.layout.write_off(machine); }
+  // Since the last news, some list here has yet to reach those that are now to hold it, or some
+  // copy to be claimed by its new registrar.
+  bool is_moving_lists() const {
+    return (!moving_.empty() || copies_.awaits_registrars()) && !expelled();
+  }
   // Its machine is draining, and no checkpoint would be less safe without this store.
   bool is_drained() const;
   bool knows_of_repairs() const { return !endangered_.empty(); }

@@ -24,6 +24,7 @@ class Gossip {
     std::function<void(const NewsItem& item)> heard;  // of a rank, context or world; once for each
     std::function<void(const View& view)> entered;    // if this machine is a member of it
     std::function<void(const Admission&)> add_machine;  // to the directory
+    std::function<void()> write_off_failures;           // see establishing.cpp
     const WorldProgress& progress;                      // rides on heartbeats
   };
 
@@ -64,7 +65,7 @@ class Gossip {
   std::size_t news_kept() const { return news_.kept(); }
   // As in Rounds.
   bool take_turn_in_round(Time now) {
-    const bool wants_one = to_be_established() > established_ || retirement_.has_other_news;
+    const bool wants_one = wants_calm_rounds() || retirement_.has_other_news;
     return !is_expelled() && rounds_.take_turn(news_.logged(), now, wants_one);
   }
   void join_round(Time now);
@@ -132,6 +133,7 @@ class Gossip {
   void spread_round(MachineId to);
   void send_round(MachineId to);
   MachineId to_be_established() const;
+  bool wants_calm_rounds() const;
   void count_calm_round(Time now);
 
   Directory& directory_;
@@ -149,6 +151,7 @@ class Gossip {
   MachineId established_ = static_cast<MachineId>(directory_.start().machines.size());  // so many
   std::array<std::size_t, 4> known_in_round_{};  // of machines, in the last that it joined
   int calm_rounds_ = 0;                          // in a row in which that was the same
+  std::size_t written_off_ = 0;                  // failures
   std::uint32_t followed_view_ = 0;
   // As datagrams, which take a fraction of the memory.
   struct Amendment {

@@ -20,6 +20,7 @@ struct Membership::Parts {
                 .heard = [this](const NewsItem& item) { heard(item); },
                 .entered = [this](const View& view) { entered(view); },
                 .add_machine = [this](const Admission& admission) { add_machine(admission); },
+                .write_off_failures = [this] { calls.emplace_back([this] { host.write_off_failures(); }); },
                 .progress = first.judge.progress()},
                now),
         later(directory, self, gossip, first.judge, host, calls),
@@ -247,7 +248,10 @@ bool Membership::is_behind_full_path(MachineId machine) const {
 
 bool Membership::is_any_path_full() const { return parts_->gossip.detector().is_any_path_full(); }
 
-void Membership::join_round(Time now) { parts_->gossip.join_round(now); }
+void Membership::join_round(Time now) {
+  parts_->gossip.join_round(now);
+  parts_->settle(now);
+}
 
 MachineState Membership::state(MachineId machine) const {
   return parts_->gossip.roster().state(machine);

@@ -157,6 +157,7 @@ class Membership {
     virtual void machine_joined(MachineId /*machine*/) {}
     // So are all before it: see cluster/establishing.cpp.
     virtual void machine_established(MachineId /*machine*/) {}
+    virtual void write_off_failures() {}  // all that it has been told of: likewise
     virtual void admission_refused(std::uint64_t /*token*/, const std::string& /*why*/) {}
 
    protected:

@@ -135,7 +135,9 @@ void CheckpointStores::bring_up_to_date(Local& held) {
   if (held.machines == context_.directory.machines() && held.changes == changes_.load()) return;
   held.turn->stop_writing();
   std::vector<std::pair<MachineId, Readiness>> changed;
+  std::vector<MachineId> written_off;
   const auto note = [&](MachineId machine) {
+    if (written_off_.contains(machine)) written_off.push_back(machine);
     changed.emplace_back(machine, !context_.directory.has_joined(machine) ? Readiness::kJoining
                                   : draining_.contains(machine)           ? Readiness::kDraining
                                   : slow_.contains(machine)               ? Readiness::kSlow
@@ -153,6 +155,7 @@ void CheckpointStores::bring_up_to_date(Local& held) {
   for (const auto& [machine, readiness] : changed) {
     held.store.machine_changed(machine, context_.state(machine), readiness);
   }
+  for (const MachineId machine : written_off) held.store.write_off(machine);
   held.store.set_established(established);
   held.store.spread_news();
 }
@@ -330,6 +333,12 @@ void CheckpointStores::set_established(MachineId last) {
     established_ = last + 1;
   }
   machine_changed(last);
+}
+
+void CheckpointStores::write_off_failures() {
+  for (MachineId machine = 0; machine < context_.directory.machines(); ++machine) {
+    if (is_final(context_.state(machine))) mark(written_off_, machine, true);
+  }
 }
 
 void CheckpointStores::retire_member(std::uint32_t member) {

@@ -61,6 +61,7 @@ class CheckpointStores {
   void set_draining(MachineId machine, bool draining) { mark(draining_, machine, draining); }
   void set_slow(MachineId machine, bool slow) { mark(slow_, machine, slow); }
   void set_established(MachineId last);  // and all before it: see checkpoint::Line
+  void write_off_failures();             // all that the data path has been told of
   // Calls it now or in a tick, once every list here is held by those that the news so far calls
   // for.
   void when_lists_rest(std::function<void()> action);
@@ -117,6 +118,7 @@ class CheckpointStores {
   std::map<MachineId, std::size_t> last_change_;  // as a value of changes_
   std::set<MachineId> draining_;
   std::set<MachineId> slow_;
+  std::set<MachineId> written_off_;
   std::set<std::string, std::less<>> retired_;  // prefixes of names
   std::uint32_t established_ = 0;               // machines
 };
