@@ -323,8 +323,8 @@ bool CheckpointWorld::write_off() {
 
 bool CheckpointWorld::are_lists_at_rest() const {
   return std::ranges::all_of(nodes_, [&](const Node& node) {
-           return lost_[node.machine] || (node.news.empty() && !node.store.is_moving_lists());
-         });
+    return lost_[node.machine] || (node.news.empty() && !node.store.is_moving_lists());
+  });
 }
 
 bool CheckpointWorld::leave_if_drained(MachineId machine) {

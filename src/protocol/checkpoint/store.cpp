@@ -133,7 +133,7 @@ void CheckpointStore::advance(Registrars::iterator place) {
   registrar.advance();
   const bool is_needed = !registrar.unneeded();
   const auto note = [&](std::set<Name>& names, bool is_among) {
-    is_among && is_needed ? void(names.insert(place->first)) : void(names.erase(place->first));
+    is_among&& is_needed ? void(names.insert(place->first)) : void(names.erase(place->first));
   };
   note(due_, registrar.wants_tick());
   note(moving_, registrar.is_moving_list());

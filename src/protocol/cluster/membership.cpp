@@ -20,7 +20,8 @@ struct Membership::Parts {
                 .heard = [this](const NewsItem& item) { heard(item); },
                 .entered = [this](const View& view) { entered(view); },
                 .add_machine = [this](const Admission& admission) { add_machine(admission); },
-                .write_off_failures = [this] { calls.emplace_back([this] { host.write_off_failures(); }); },
+                .write_off_failures =
+                    [this] { calls.emplace_back([this] { host.write_off_failures(); }); },
                 .progress = first.judge.progress()},
                now),
         later(directory, self, gossip, first.judge, host, calls),
