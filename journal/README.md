@@ -89,6 +89,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [mirrored-windows](mirrored-windows.md) | One server on three machines, placed by views |
 | [checkpoints](checkpoints.md) | Who decides, where the copies are, and how changes are found |
 | [checkpoints-in-a-changing-job](checkpoints-in-a-changing-job.md) | Stores by slot, failure domains, drains, saves in the background, and saves that every list forgot |
+| [who-may-save](who-may-save.md) | Two teams under one name, and the holders of a dropped queue's tasks |
 | [state](state.md) | Saving arrays in place: labels, which offers meet, the interval, turns, and the end by `SIGTERM` |
 | [coded-copies](coded-copies.md) | Keeping copies compressed, and a restore that is the repair |
 | [smaller-saves](smaller-saves.md) | Compressing the copies that cross machines |

@@ -96,4 +96,4 @@ A reading of the code found that a new queue could restore an old queue's saves:
 | Drop every task's name | Millions of drops |
 | The bits if this job has the queue, and the catalog's names (chosen) | The bits cover memory and writes under way, and the catalog covers earlier jobs |
 
-Still open: a holder asks nobody before it saves, so a save during or after the drop survives. That has a test that is expected to fail. Nor does a drop find a save in memory of a task that nobody took, or the saves of a queue that never reached the folder.
+A holder asks nobody before it saves, so a save during or after the drop survived, until [registrars learned to discard it](who-may-save.md). A drop still does not find a save in memory of a task that nobody took, or the saves of a queue that never reached the folder.

@@ -76,7 +76,7 @@ Slurm signals the ranks too, so sparing them in the engine is not enough. Ignori
 | Count the other names' meetings | With slow steps that takes minutes, and a name's first meetings come in a burst |
 | **A name lapses when another meets and it is overdue by the pace of both** | A rank that hangs keeps its debts. A name that was just given up costs about 5 s |
 
-Two gaps remain, and both close at the name's next meeting. A name that is offered seldom has no pace until its second offer. And the end of a task lapses all of a rank's names, since the rank may then wait in `MPIX_Queue_take` and offer nothing.
+Two gaps remained at first. A name that is offered seldom has no pace until its second offer, so `tidelock save` now allows it ten minutes, and names it if it does not come. The end by `SIGTERM` still gives it 3 s, since a finished spin-up looks just the same and would use up the grace. And the end of a task lapsed all of a rank's names. It now lapses only the task's, and the rest only when the rank stands by for the job's end.
 
 ## A model from elsewhere
 
@@ -90,4 +90,5 @@ The first try gave other numbers, with status 0. It began the loop later but lef
 - **`--checkpoint-keep` and `--restore-before`.** The catalog has one entry for each name, so they need version 2 of the folder.
 - **No save waits more than 5 s for a silent machine.** A list is committed only once *all* its successors have it, which is what lets any one of them take over. So a silent registrar or successor holds a call until it returns or is expelled. With teams that is about 4 s. In other jobs it needs lists that commit on a majority.
 - **A queue that is not on disk at the end of the grace** gets a general line, and is not named.
-- **A guard against two running teams that offer one name.** The manual's first listing did that, and a restarted team then took another's arrays with no error. The listing now has the team's number. A guard would need each save to tell its ranks which edition it has replaced.
+
+Two running teams that offered one name restored each other's arrays. [A later entry](who-may-save.md) has the guard.

@@ -36,6 +36,7 @@ enum class CheckpointTask : std::uint64_t {
   kDrop,
   kSync,
   kForget,  // a drop that leaves the folder alone
+  kClaim,   // of the name, for a team
   // The rest are for the machine's Pacer, and no store hears of them.
   kEnlist,  // the rank makes State or Queue calls, and has nothing to save now. It gets no result
   kAdvise,
@@ -55,9 +56,11 @@ enum class CheckpointOutcome : std::uint32_t {
   kNoFolder,   // the job has no checkpoint folder
   kNoSpace,    // in that folder
   kFileError,
-  kCaptured,  // a save in the background is done with the window. Its result follows
-  kDenied,    // the system keeps the engine out of the rank's memory
-  kReplaced,  // the edition that was to be read
+  kCaptured,   // a save in the background is done with the window. Its result follows
+  kDenied,     // the system keeps the engine out of the rank's memory
+  kReplaced,   // the edition that was to be read
+  kClaimed,    // by another team
+  kDiscarded,  // a save for a task whose queue has been dropped
 };
 
 // Scattered memory of a rank, which stands in for a window.
@@ -83,6 +86,19 @@ struct CheckpointOffer {
   std::uint64_t machines = 0;  // of its communicator
 };
 
+inline constexpr std::uint32_t kNoTeam = UINT32_MAX;
+
+// By what right a call changes a name.
+struct CheckpointClaim {
+  std::uint32_t team = kNoTeam;  // these four are for kClaim
+  std::uint32_t is_offer = 0;
+  std::uint64_t ended_team = kNoTeam;  // whose claim no longer counts
+  std::uint64_t seen = 0;              // the edition that the team has restored or read
+  // The number of a queue's window, which rises with each new queue. A save is by the holder of its
+  // task, and a drop is part of its own.
+  std::uint64_t queue = 0;
+};
+
 // What a call has found, as far as it has come.
 struct CheckpointFacts {
   std::uint64_t edition = 0;  // differs for each save of the name
@@ -93,6 +109,8 @@ struct CheckpointFacts {
   std::uint32_t misfit = 0;       // a member whose segment is to blame for kWrongSize
   std::uint32_t is_lost = 0;      // and therefore missing
   std::uint32_t is_progress = 0;  // a save has a higher step than the last
+  std::uint32_t rival = 0;        // the team, for kClaimed
+  std::uint32_t rival_offers = 0;
 };
 
 // One rank's share of a call. The checkpoint store reads or writes its window until it gives a
@@ -111,6 +129,7 @@ struct CheckpointCall {
   CheckpointArrays arrays;
   CheckpointExcerpt excerpt;
   CheckpointOffer offer;  // has no machines unless Tidelock chose to make the call
+  CheckpointClaim claim;
 
   bool has_window() const { return task <= CheckpointTask::kRead; }
   bool is_sound() const {

@@ -32,6 +32,8 @@ struct MirrorCall {
   MirrorTask task{};
   MirrorUse use{};
   CheckpointName name;
+  // For kDrop: the number of a queue that hands out no more. Any other queue gives kOtherUse.
+  std::uint64_t closed = 0;
 
   bool accepts(MirrorUse found) const { return use == found || use == MirrorUse::kAny; }
   bool is_sound() const {

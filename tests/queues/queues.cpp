@@ -415,6 +415,61 @@ CASE(drops_and_begins_again) {
   CHECK_EQ(take(), MPIX_TASK_NONE);
 }
 
+// Rank 1 holds the first task while rank 0 drops the queue and works off a new one. It saves when
+// it is told, or at once with `at_once`, and then records a result that the new queue must not get.
+CASE(drops_under_a_holder) {
+  protect();
+  MPI_Win win = MPI_WIN_NULL;
+  long* base = nullptr;
+  CHECK_MPI(MPI_Win_allocate(sizeof(long), 1, MPI_INFO_NULL, MPI_COMM_SELF, &base, &win));
+  if (me == 1) {
+    CHECK_EQ(take(MPI_COMM_SELF), 0);
+    signal_to(0);
+    if (!options.contains("at_once")) await_signal(0);
+    save(0, 6, MPI_COMM_SELF);
+    CHECK_MPI(MPIX_Win_checkpoint(win, checkpoint_of(0).c_str(), 7));
+    const long stale = 666;
+    CHECK_MPI(MPIX_Queue_done(MPI_COMM_SELF, kName, 0, &stale));
+    signal_to(0);
+  } else {
+    await_signal(1);
+    while (options.contains("cues") && !has_cue("drop")) sleep_for(0.005);
+    CHECK_MPI(MPIX_Checkpoint_drop(kName));
+    CHECK_EQ(take(MPI_COMM_SELF), 0);
+    printf("dropped\n");
+    if (!options.contains("at_once")) signal_to(1);
+    await_signal(1);
+    CHECK_EQ(saved_step(0, MPI_COMM_SELF), MPIX_STEP_NONE);
+    CHECK_EQ(result_of(0), -1);
+    save(0, 2, MPI_COMM_SELF);
+    CHECK_EQ(saved_step(0, MPI_COMM_SELF), 2);
+    work_off(MPI_COMM_SELF);
+  }
+  CHECK_MPI(MPI_Win_free(&win));
+}
+
+// Rank 1 takes once rank 0's drop has cleared the queue.
+CASE(takes_during_a_drop) {
+  if (me == 0) CHECK_EQ(take(MPI_COMM_SELF), 0);
+  barrier();
+  if (me == 0) return CHECK_MPI(MPIX_Checkpoint_drop(kName));
+  while (!has_cue("take")) sleep_for(0.005);
+  say(MPI_COMM_SELF, take(MPI_COMM_SELF));
+}
+
+CASE(a_queue_is_no_state) {
+  protect();
+  const MPI_Count first = take();
+  MPI_Count step = -9;
+  CHECK_EQ(error_class_of(MPIX_State_restore(MPI_COMM_WORLD, kName, &step)), MPI_ERR_ARG);
+  MPI_Win win = MPI_WIN_NULL;
+  CHECK_MPI(MPIX_Win_open("totals", 8, 1, MPI_INFO_NULL, &win));
+  CHECK_EQ(error_class_of(MPIX_State_restore(MPI_COMM_WORLD, "totals", &step)), MPI_ERR_ARG);
+  CHECK_MPI(MPI_Win_free(&win));
+  done(first);
+  work_off();
+}
+
 CASE(only_drops) {
   if (me == 0) CHECK_MPI(MPIX_Checkpoint_drop(kName));
 }

@@ -9,7 +9,6 @@ import pytest
 
 from harness.cases import TESTS
 from harness.faults import deliver
-from harness.known_issues import KNOWN_ISSUE, require
 from harness.process import eventually
 from launch.support import Tool
 from queues.support import LAST, PROGRAM, UNFINISHED, await_takes, takes, tasks_taken, teams
@@ -151,10 +150,9 @@ def test_a_dropped_queue_leaves_nothing_in_memory(mpi):
     assert first_steps(result) == {"-1"}
 
 
-@KNOWN_ISSUE
 def test_a_holder_cannot_save_after_its_queue_is_dropped(mpi):
     result = mpi.run(PROGRAM, "drops_and_begins_again", "at=2", "saves_late=1", ranks=2)
-    require(first_steps(result) == {"-1"}, result.stdout)
+    assert first_steps(result) == {"-1"}
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])

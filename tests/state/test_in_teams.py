@@ -119,3 +119,65 @@ def test_a_later_job_has_the_last_saves_of_teams(mpi, tmp_path):
     second.start(options)
     assert (second.restore("ebb", team=1), second.restore("flood", team=0)) == (1, 2)
     second.finish()
+
+
+def refusal(teams, cue, team, attempt=1):
+    teams.cue(cue, team, attempt)
+    result = teams.processes[0].wait(check=False)
+    assert result.returncode != 0, str(result)
+    return result.stderr
+
+
+@pytest.mark.parametrize("second", ["offer", "save"])
+@pytest.mark.parametrize("first", ["offer", "save"])
+def test_two_running_teams_cannot_use_one_name(teams, first, second):
+    teams.start("-n 4 --team-size 2 --machines 2")
+    teams.order(f"{first} tide 4", team=0)
+    message = refusal(teams, f"{second} tide 1", team=1)
+    assert f"team 1 may not {second} 'tide', which team 0" in message
+
+
+def test_a_team_that_has_restored_the_offers_of_another_cannot_go_on_from_them(teams):
+    teams.start(TWO_TEAMS)
+    teams.order("offer tide 4", team=0)
+    teams.await_event("save", name="tide", step=4)
+    teams.kill(1)
+    assert teams.restore("tide", team=1, attempt=2) == 4
+    assert "which team 0 is offering" in refusal(teams, "offer tide 5", team=1, attempt=2)
+
+
+def test_a_name_passes_on_by_a_save_a_drop_or_the_end_of_its_team(teams):
+    # On one machine, the event shows that the other team can know of the end.
+    teams.start("-n 4 --team-size 2 --checkpoint-every 0")
+    teams.order("offer tide 3", team=0)
+    teams.order("save tide 4", team=0)
+    assert teams.restore("tide", team=1) == 4
+    teams.order("offer tide 5", team=1)
+    teams.order("drop tide", team=1)
+    teams.order("offer tide 6", team=0)
+    teams.cue("finish", team=0)
+    teams.await_event("team_ended", team=0)
+    teams.order("save tide 1", team=1)
+    assert teams.restore("tide", team=1) == 1
+    teams.finish()
+
+
+def test_a_name_that_has_passed_on_does_not_pass_back_unread(teams):
+    teams.start(TWO_TEAMS)
+    teams.order("save tide 4", team=0)
+    assert teams.restore("tide", team=1) == 4
+    teams.order("save tide 5", team=1)
+    assert "which team 1 has saved" in refusal(teams, "save tide 6", team=0)
+
+
+def test_a_claim_outlives_its_registrar_and_its_attempt(teams, points):
+    granted = points.watch("granting_claim")
+    teams.start("-n 4 --team-size 2 --machines 5 --spare-machines 3")
+    teams.order("offer tide 4", team=0)
+    group = os.getpgid(granted.wait())
+    attempts = [2 if teams.places(team)[0].group == group else 1 for team in (0, 1)]
+    assert not deliver(signal.SIGKILL, [-group])
+    if attempts[0] == 1:
+        teams.kill(0)
+    teams.places(0, attempt=2)
+    assert "which team 0 is offering" in refusal(teams, "offer tide 1", 1, attempts[1])

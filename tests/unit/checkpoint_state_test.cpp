@@ -250,5 +250,22 @@ TEST(CheckpointPacer, WaitsForEachNameAsLongAsItsOwnPaceSuggests) {
   EXPECT_TRUE(pacer.debts().empty());
 }
 
+TEST(CheckpointPacer, WaitsForANameThatHasMetOnlyOnce) {
+  Pacer pacer(60s, 0s, [](std::size_t) { return true; });
+  pacer.advise(0, {}, 0s, Name::of("seldom"));
+  for (Time now = 1s; now < 40s; now += 1s) pacer.advise(0, {}, now, Name::of("often"));
+  pacer.ask_all(false);
+  EXPECT_EQ(pacer.debts().size(), 2);
+}
+
+TEST(CheckpointPacer, TheEndOfATaskEndsOnlyItsOwnName) {
+  Pacer pacer(60s, 0s, [](std::size_t) { return true; });
+  for (const char* name : {"totals", "storms/1"}) pacer.advise(0, {}, 0s, Name::of(name));
+  pacer.enlist(0, Name::of("storms/1"));
+  pacer.ask_all(false);
+  ASSERT_EQ(pacer.debts().size(), 1);
+  EXPECT_EQ(pacer.debts()[0].name, Name::of("totals"));
+}
+
 }  // namespace
 }  // namespace tidelock::protocol::checkpoint

@@ -313,7 +313,7 @@ void Job::run() {
   // Without teams, the taker of the last task may die once that has counted.
   Header header;
   std::memcpy(&header, now_.window.data(), sizeof header);
-  EXPECT_TRUE(plan_.has_teams ? lasts_counted_ >= 1 : header.has_last_counted == 1);
+  EXPECT_TRUE(plan_.has_teams ? lasts_counted_ >= 1 : header.closed == 1);
   if (!plan_.is_fickle) {
     EXPECT_LE(lasts_counted_, 1);
     if (lasts_counted_ == 1) {

@@ -3,6 +3,7 @@
 #include <mpi-ext.h>
 
 #include "base/memory_limits.hpp"
+#include "mpi/checkpoint/claims.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/port/account.hpp"
@@ -33,6 +34,8 @@ void take_result(const wire::Record& record) {
   const bool is_done = result.outcome == Outcome::kDone;
   if (call.task == Task::kSave && is_done)
     port::note_saved(call.name.text(), result.step, read_clock() - call.began);
+  if ((call.task == Task::kRestore || call.task == Task::kRead) && is_done)
+    note_seen(call.name, result.facts.edition);
   if (call.task == Task::kRestore && (is_done || result.outcome == Outcome::kMissing))
     port::note_restored(call.name.text(), is_done ? result.step : -1, Time(result.facts.age_ns));
 }
@@ -74,6 +77,7 @@ Name checked_name(const char* text) {
 void check(Outcome outcome, const Name& name) {
   switch (outcome) {
     case Outcome::kDone:
+    case Outcome::kDiscarded:
       return;
     case Outcome::kMissing:
       throw Error(MPIX_ERR_NO_CHECKPOINT, "there is no checkpoint '{}', or it is lost",

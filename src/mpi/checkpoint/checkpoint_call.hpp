@@ -11,7 +11,7 @@ using Outcome = wire::CheckpointOutcome;
 using Task = wire::CheckpointTask;
 
 Name checked_name(const char* text);
-// Throws the error for any outcome but kDone.
+// Throws the error for any outcome but kDone and kDiscarded.
 void check(Outcome outcome, const Name& name);
 
 class CheckpointCall {

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "base/point.hpp"
+#include "mpi/checkpoint/claims.hpp"
 #include "mpi/checkpoint/last_saves.hpp"
 #include "mpi/checkpoint/names.hpp"
 #include "mpi/collective/collective.hpp"
@@ -31,13 +32,16 @@ struct Wish {
   bool in_background = false;
   bool unanimous = true;
   bool sound = true;
-  bool stale = false;
+  bool is_window = false;  // the name's
+  TaskRight right;
 };
 
 Wish combine(const Wish& lower, const Wish& higher) {
   Wish both = lower;
   both.sound &= higher.sound;
-  both.stale |= higher.stale;
+  both.is_window |= higher.is_window;
+  both.right = {lower.right.is_stale || higher.right.is_stale,
+                std::max(lower.right.queue, higher.right.queue)};
   both.unanimous &= higher.unanimous && lower.name == higher.name && lower.step == higher.step &&
                     lower.task == higher.task && lower.in_background == higher.in_background;
   return both;
@@ -78,22 +82,30 @@ void JointCall::run(const char* name) {
   attempt(error, [&] {
     wish.name = request.name = checked_name(name);
     if (request.step < 0) throw Error(MPI_ERR_ARG, "step {} is negative", request.step);
-    if (is_save && comm_.rank() == 0) refuse_name_of_window(request.name);
+    wish.is_window = comm_.rank() == 0 && is_window(request.name);
     prepare();
     await_results_of_saves(request.name);
-    wish.stale = is_stale_name != nullptr && is_stale_name(request.name.text());
+    if (right_to_name != nullptr) wish.right = right_to_name(request.name.text());
   });
   wish.sound = !error;
   attempt(error, [&] {
     wish = collective::allreduce_value(comm_, wish, combine);
     if (!wish.unanimous) throw Error(MPI_ERR_ARG, "the ranks gave different names or steps");
+    if (wish.is_window) {
+      throw Error(MPI_ERR_ARG, "'{}' is the name of a mirrored window or a queue",
+                  request.name.text());
+    }
   });
-  if (!error && wish.sound && !(wish.stale && is_save)) {
+  if (!error && wish.sound && !(wish.right.is_stale && is_save)) {
     if (is_save) note_saver(request.name, comm_.everyone);
     request.call = wish.call;
     request.member = comm_.rank();
     request.members = comm_.size();
-    attempt(error, [&] { take_part(); });
+    request.claim.queue = wish.right.queue;
+    attempt(error, [&] {
+      if (is_save) claim(comm_, request.name, request.offer.machines != 0);
+      take_part();
+    });
     // The others wait for it to join.
     request.veto = Outcome::kRefused;
     if (!call) call = std::make_unique<CheckpointCall>(request);

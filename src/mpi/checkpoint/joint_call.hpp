@@ -8,9 +8,14 @@
 
 namespace tidelock::mpi::checkpoint {
 
-// Set by the queues. If it holds at any rank, a save succeeds and saves nothing. Every rank calls
-// it for each save and restore.
-inline bool (*is_stale_name)(std::string_view name) = nullptr;
+// A rank's right to the checkpoint of a task.
+struct TaskRight {
+  bool is_stale = false;    // at any rank, so a save succeeds and saves nothing
+  std::uint64_t queue = 0;  // from which it holds the task: see wire::CheckpointClaim
+};
+
+// Set by the queues. Every rank calls it for each save and restore.
+inline TaskRight (*right_to_name)(std::string_view name) = nullptr;
 
 class JointCall {
  public:

@@ -11,12 +11,6 @@ namespace {
 
 using rma::MirrorCall;
 
-// Each member of an ensemble has names of its own for checkpoints, and the job has the windows'.
-bool is_window(const Name& name) {
-  return !port::is_in_ensemble() &&
-         MirrorCall(MirrorCall::Task::kPeek, name.text()).await() == MirrorCall::Outcome::kDone;
-}
-
 // A silent machine can hold the answer up until it is expelled, and no window may wait that long.
 bool is_checkpoint(std::string_view name, const std::function<bool()>& is_moot) {
   if (port::is_in_ensemble()) return false;
@@ -38,16 +32,20 @@ bool is_checkpoint(std::string_view name, const std::function<bool()>& is_moot) 
 
 }  // namespace
 
-void refuse_name_of_window(const Name& name) {
-  if (!is_window(name)) return;
-  throw Error(MPI_ERR_ARG, "'{}' is the name of a mirrored window or a queue", name.text());
+// Each member of an ensemble has names of its own for checkpoints, and the job has the windows'.
+bool is_window(const Name& name) {
+  return !port::is_in_ensemble() &&
+         MirrorCall(MirrorCall::Task::kPeek, name.text()).await() == MirrorCall::Outcome::kDone;
 }
 
 void drop(const Name& name) {
   if (!is_window(name)) check(run_alone({.task = Task::kDrop, .name = name}).outcome, name);
-  clear_queue(std::string(name.text()));
-  const MirrorCall of_window(MirrorCall::Task::kDrop, name.text());
-  if (of_window.await() != MirrorCall::Outcome::kMissing) of_window.check();
+  for (;;) {
+    const Rank closed = clear_queue(std::string(name.text()));
+    const MirrorCall of_window(MirrorCall::Task::kDrop, name.text(), wire::MirrorUse::kAny, closed);
+    if (of_window.await() == MirrorCall::Outcome::kMissing) return;
+    if (of_window.await() != MirrorCall::Outcome::kOtherUse) return of_window.check();
+  }
 }
 
 // A window that this job has not opened is as an earlier one wrote it.

@@ -5,11 +5,12 @@
 
 namespace tidelock::mpi::checkpoint {
 
-// Throws MPI_ERR_ARG if the job has a mirrored window of that name.
-void refuse_name_of_window(const Name& name);
+// Whether the job has a mirrored window of that name.
+bool is_window(const Name& name);
 
-// Drops the checkpoints of a queue's tasks, if the name is a queue's. The layer of queues sets it.
-inline void (*clear_queue)(const std::string& name) = nullptr;
+// Drops the checkpoints of a queue's tasks, if the name is a queue's. If this job has opened that,
+// it also closes it, and returns its window's number. The layer of queues sets it.
+inline Rank (*clear_queue)(const std::string& name) = nullptr;
 
 // These two act on whatever has the name.
 void drop(const Name& name);

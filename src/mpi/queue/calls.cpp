@@ -34,6 +34,7 @@ struct Wish {
   // These are about the task of _done, or the last one.
   bool any_holds = false;
   bool all_hold = false;
+  Rank held_from = 0;
 };
 
 Wish combine(const Wish& lower, const Wish& higher) {
@@ -45,6 +46,7 @@ Wish combine(const Wish& lower, const Wish& higher) {
   both.any_checkpoint |= higher.any_checkpoint;
   both.any_holds |= higher.any_holds;
   both.all_hold &= higher.all_hold;
+  both.held_from = std::max(lower.held_from, higher.held_from);
   return both;
 }
 
@@ -66,6 +68,7 @@ Wish meet(Comm& comm, const std::function<void(Wish&)>& prepare) {
 struct Outcome {
   Task task = Client::kNone;
   bool has_taken_over = false;
+  Rank queue = 0;  // its number
   int error_class = MPI_SUCCESS;
   std::array<char, 240> message{};
 
@@ -112,6 +115,7 @@ void take_for(Comm& comm, Queue& queue, Client::Past past, const Layout& layout,
     if (is_waiting && !client.has_news()) return;
     task = client.take(taker, is_waiting ? Client::Past::kUnseated : past, layout);
     outcome.has_taken_over = client.has_taken_over();
+    outcome.queue = queue.number();
   };
   if (!queue.use(bytes, look) && !(queue.has_ended && queue.use(bytes, look))) return;
   is_waiting = true;
@@ -149,6 +153,7 @@ Task take(Comm& comm, const char* name, const Layout& layout) {
         comm, [&](Outcome& own) { take_for(comm, *queue, past_of(wish), layout, own); });
     outcome.check();
     queue->note_taken(outcome.task, comm.group, outcome.has_taken_over);
+    queue->held_from = outcome.queue;
     return outcome.task;
   } catch (const Error& error) {
     if (queue != nullptr && is_fault_class(error.error_class()))
@@ -163,11 +168,14 @@ void done(Comm& comm, const char* name, Task task, const void* result) {
     own = {.name = wire::CheckpointName::of(name), .numbers = {task, -1}};
     own.all_hold = queue.held == task;
     own.any_checkpoint = !own.all_hold || queue.has_checkpoint;
-    if (own.all_hold) queue.settle_saves(false);
+    if (!own.all_hold) return;
+    own.held_from = queue.held_from;
+    queue.settle_saves(false);
   });
   if (task == Client::kLast && wish.all_hold) return;
   Queue& queue = Queue::named(name);
   const auto record = [&](Client& client) {
+    if (wish.held_from != 0 && wish.held_from != queue.number()) return;  // it was dropped
     const auto bytes = static_cast<std::size_t>(client.header_with(task).result_bytes());
     if (result == nullptr && bytes > 0)
       throw Error(MPI_ERR_ARG, "queue '{}' needs a result of {} bytes", name, bytes);

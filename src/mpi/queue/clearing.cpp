@@ -4,6 +4,7 @@
 
 #include "base/point.hpp"
 #include "mpi/checkpoint/names.hpp"
+#include "mpi/port/channel.hpp"
 #include "mpi/queue/window_host.hpp"
 #include "protocol/queue/opening.hpp"
 #include "protocol/queue/survey.hpp"
@@ -14,30 +15,45 @@ namespace {
 using protocol::queue::Task;
 using rma::MirrorCall;
 
-// Those whose checkpoints may be in memory, or on their way to the folder. A queue that this job
-// has not opened has none, and stays unopened, since a damaged one would end the job.
-std::vector<Task> saved_in_this_job(const std::string& name) try {
+struct Closed {
+  Rank number = 0;
+  std::set<Task> tasks;  // whose checkpoints may be in memory, or may yet be saved
+};
+
+// A queue that this job has not opened has no holders, and stays unopened, since a damaged one
+// would end the job.
+Closed close(const std::string& name) {
+  Closed closed;
   if (MirrorCall(MirrorCall::Task::kPeek, name).await() != MirrorCall::Outcome::kDone) return {};
-  WindowHost host(name, std::nullopt);
-  BOOST_SCOPE_EXIT_ALL(&host) { host.close(); };
-  return protocol::queue::Survey(host, protocol::queue::read_header(host), {}).maybe_saved();
-} catch (const Dropped&) {
-  return {};
-} catch (const protocol::queue::Refusal&) {  // no task was taken in a format that is unknown
-  return {};
-} catch (const Error& error) {
-  if (error.error_class() != MPI_ERR_ARG) throw;
-  return {};  // another rank has dropped it
+  try {
+    WindowHost host(name, std::nullopt);
+    BOOST_SCOPE_EXIT_ALL(&host) { host.close(); };
+    closed.number = host.number();
+    const protocol::queue::Header header =
+        protocol::queue::close(host, protocol::queue::job_word(port::channel.page->folder_job));
+    for (const Task task : protocol::queue::Survey(host, header, {}).maybe_saved())
+      closed.tasks.insert(task);
+  } catch (const Dropped&) {
+    return {};
+  } catch (const protocol::queue::Refusal&) {  // no task was taken in a format that is unknown
+    return closed;
+  } catch (const Error& error) {
+    if (error.error_class() != MPI_ERR_ARG) throw;  // or else another rank has dropped it
+  }
+  return closed;
 }
 
-void clear(const std::string& name) {
+Rank clear(const std::string& name) {
   const MirrorCall stored(MirrorCall::Task::kListTasks, name);
-  if (stored.await() == MirrorCall::Outcome::kMissing) return;
+  if (stored.await() == MirrorCall::Outcome::kMissing) return 0;
   stored.check();
-  std::set<Task> tasks(stored.listed().begin(), stored.listed().end());
-  for (const Task task : saved_in_this_job(name)) tasks.insert(task);
-  drop_now(name, tasks);
+  const Closed closed = close(name);
+  drop_now(name, closed.tasks, closed.number);
+  std::set<Task> others(stored.listed().begin(), stored.listed().end());
+  std::erase_if(others, [&](Task task) { return closed.tasks.contains(task); });
+  drop_now(name, others, 0);
   point("queue_cleared");
+  return closed.number;
 }
 
 [[maybe_unused]] const bool kIsSet = (checkpoint::clear_queue = clear) != nullptr;

@@ -29,7 +29,7 @@ std::optional<bool> test(CheckpointCall& call) try {
 }  // namespace
 
 // Drops that are under way together share a commit of the catalog.
-void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tasks) {
+void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tasks, Rank number) {
   constexpr std::size_t kMostAtOnce = 256;
   std::map<Name, CheckpointCall> calls;
   const auto await_all = [&] {
@@ -40,7 +40,9 @@ void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tas
     const std::string name = checkpoint_name(queue, task);
     if (name.size() > Name::kLongest) continue;
     checkpoint::await_results_of_saves(Name::of(name));
-    calls.try_emplace(Name::of(name), request(checkpoint::Task::kDrop, name));
+    wire::CheckpointCall drop = request(checkpoint::Task::kDrop, name);
+    drop.claim.queue = number;
+    calls.try_emplace(drop.name, drop);
     if (calls.size() == kMostAtOnce) await_all();
   }
   await_all();

@@ -16,7 +16,8 @@ namespace tidelock::mpi::queue {
 using protocol::queue::checkpoint_name;
 
 // Drops these tasks' checkpoints from the memory and the folder, and waits for that. Throws Error.
-void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tasks);
+// No holder from a queue up to that `number` can save them again.
+void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tasks, Rank number);
 
 class Drops final : message::Task {
  public:

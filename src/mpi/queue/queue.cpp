@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "base/point.hpp"
-#include "mpi/checkpoint/joint_call.hpp"
+#include "mpi/checkpoint/claims.hpp"
 #include "mpi/port/account.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/port/port.hpp"
@@ -28,7 +28,8 @@ Queue& Queue::named(const char* name) {
   const std::size_t length = strnlen(name, kLongest + 1);
   if (length == 0 || length > kLongest)
     throw Error(MPI_ERR_ARG, "the name of a queue has 1 to {} bytes", kLongest);
-  checkpoint::is_stale_name = is_stale_name;
+  checkpoint::right_to_name = right_to;
+  checkpoint::is_name_of_task = [](std::string_view its) { return owner_of(its) != nullptr; };
   return queues.try_emplace(name, name).first->second;
 }
 
@@ -60,7 +61,7 @@ void Queue::use_existing(const std::function<void(Client&)>& call) {
 }
 
 void Queue::settle_saves(bool are_wanted) const {
-  if (held < 0 || !has_checkpoint) return;
+  if (held < 0) return;
   const std::string name = checkpoint_name(name_, *held);
   are_wanted ? state::settle_saves(name) : state::abandon_saves(name);
   checkpoint::await_results_of_saves(wire::CheckpointName::of(name));
@@ -84,19 +85,27 @@ void Queue::note_done(Task task, bool is_unseated) {
   if (is_unseated) is_seated = false;
 }
 
-// A task's holder asks nobody, so that its saves never wait for the queue's host.
-bool Queue::is_stale_name(std::string_view name) {
+Queue* Queue::owner_of(std::string_view name) {
   const auto owner = protocol::queue::owner_of(name);
   const auto found = owner ? queues.find(owner->queue) : queues.end();
-  if (found == queues.end()) return false;
-  const Task task = owner->task;
-  Queue& queue = found->second;
-  if (queue.held == task) return queue.has_checkpoint = true, false;
+  return found != queues.end() ? &found->second : nullptr;
+}
+
+// A task's holder asks nobody, so that its saves never wait for the queue's host. The name's
+// registrar knows whether its queue has been dropped.
+checkpoint::TaskRight Queue::right_to(std::string_view name) {
+  if (owner_of(name) == nullptr) return {};
+  Queue& queue = *owner_of(name);
+  const Task task = protocol::queue::owner_of(name)->task;
+  if (queue.held == task) {
+    queue.has_checkpoint = true;
+    return {.queue = queue.held_from};
+  }
   bool is_stale = false;
   std::optional<Error> no_such_task;
   attempt(no_such_task,
           [&] { queue.use_existing([&](Client& client) { is_stale = client.is_done(task); }); });
-  return is_stale || queue.given_up_.contains(task);
+  return {.is_stale = is_stale || queue.given_up_.contains(task)};
 }
 
 // An error here means that this machine is out of the job, which frees the task too.

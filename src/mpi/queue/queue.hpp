@@ -6,6 +6,7 @@
 #include <memory>
 #include <set>
 
+#include "mpi/checkpoint/joint_call.hpp"
 #include "mpi/core/error.hpp"
 #include "mpi/core/group.hpp"
 #include "mpi/queue/standings.hpp"
@@ -34,6 +35,9 @@ class Queue {
   // The same for a call that needs a queue to be there.
   void use_existing(const std::function<void(Client&)>& call);
 
+  // Within such a call: see WindowHost.
+  Rank number() const { return connection_->host.number(); }
+
   // Waits until no save of this rank's can change the checkpoint of the task that it holds.
   void settle_saves(bool are_wanted) const;
   // None if a take has failed here, and may have succeeded for the other ranks.
@@ -41,6 +45,7 @@ class Queue {
   void note_done(Task task, bool is_unseated);
 
   std::optional<Task> held;  // may be Client::kLast
+  Rank held_from = 0;        // the number() of the queue that handed it out
   GroupPtr taker;
   bool is_seated = has_forerunner();  // it may be
   bool has_checkpoint = false;        // the task that it holds may
@@ -54,7 +59,8 @@ class Queue {
     Client client;
   };
 
-  static bool is_stale_name(std::string_view name);
+  static Queue* owner_of(std::string_view name);
+  static checkpoint::TaskRight right_to(std::string_view name);
 
   const std::string name_;
   std::unique_ptr<Connection> connection_;

@@ -67,8 +67,10 @@ MPI_Win WindowHost::open(std::int64_t bytes, bool may_make) const try {
   return MPI_WIN_NULL;
 }
 
+Rank WindowHost::number() const { return *rma::windows.get(win_).mirror; }
+
 void WindowHost::check_news() {
-  if (port::lost(*rma::windows.get(win_).mirror)) throw_for_absence();
+  if (port::lost(number())) throw_for_absence();
 }
 
 // Only a lost queue cannot be looked for.

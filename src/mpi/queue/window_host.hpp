@@ -25,6 +25,8 @@ class WindowHost final : public protocol::queue::Host {
   WindowHost(const WindowHost&) = delete;
   WindowHost& operator=(const WindowHost&) = delete;
 
+  // Of its window. A later queue of that name has a higher one.
+  Rank number() const;
   void await_drops() const { drops_.await(); }
   // Throws if this rank has heard that the queue is gone. It sends nothing otherwise.
   void check_news();

@@ -17,8 +17,8 @@ std::uint64_t calls = 0;
 
 }  // namespace
 
-MirrorCall::MirrorCall(Task task, std::string_view name, wire::MirrorUse use)
-    : asked_{.call = ++calls, .use = use, .name = Name::of(name)} {
+MirrorCall::MirrorCall(Task task, std::string_view name, wire::MirrorUse use, Rank closed)
+    : asked_{.call = ++calls, .use = use, .name = Name::of(name), .closed = closed} {
   if (name.empty() || name.size() > Name::kLongest) {
     throw Error(MPI_ERR_ARG, "the name of a mirrored window has 1 to {} bytes", Name::kLongest);
   }

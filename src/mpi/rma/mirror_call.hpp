@@ -14,7 +14,8 @@ class MirrorCall {
   using Task = wire::MirrorTask;
 
   // Throws MPI_ERR_ARG for a bad name.
-  MirrorCall(Task task, std::string_view name, wire::MirrorUse use = wire::MirrorUse::kAny);
+  MirrorCall(Task task, std::string_view name, wire::MirrorUse use = wire::MirrorUse::kAny,
+             Rank closed = 0);
   ~MirrorCall();
   MirrorCall(const MirrorCall&) = delete;
   MirrorCall& operator=(const MirrorCall&) = delete;

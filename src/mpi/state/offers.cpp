@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/clock.hpp"
+#include "mpi/checkpoint/claims.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/port/account.hpp"
@@ -57,6 +58,7 @@ struct Series {
   std::int64_t left = 1;
   Time met_at{};
   Time saved_at{};
+  bool is_claimed = false;  // as offered
 };
 
 // Every member has the same, but for the times.
@@ -171,6 +173,8 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
       combine);
   if (!vote.unanimous) throw Error(MPI_ERR_ARG, "the ranks offered different names or steps");
   if (!vote.is_saving) offers.save.reset();
+  if (!series.is_claimed) checkpoint::claim(comm, series.name, true);
+  series.is_claimed = true;
 
   const Time period = vote.interval < 0s ? kMeetEvery : std::min(kMeetEvery, vote.interval);
   const bool is_due = vote.is_asked || vote.since_save + period / 2 >= vote.interval;
@@ -182,12 +186,12 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
   series.met_at = read_clock();
 }
 
-// After a task that was offered, the engine expects no save until the next meeting.
+// After a task that was offered, the engine expects no save of it until the next meeting.
 void end_series(std::string_view name) {
   const auto ends = [&](const auto& each) {
     return std::ranges::count(each.second.series, Name::of(name), &Series::name) > 0;
   };
-  if (std::ranges::any_of(by_comm, ends)) note_nothing_to_save();
+  if (std::ranges::any_of(by_comm, ends)) note_end_of_task(Name::of(name));
 }
 
 }  // namespace
@@ -200,8 +204,10 @@ void offer(Comm& comm, const char* name, std::int64_t step) {
 }
 
 void restart_interval(const Comm& comm, std::string_view name) {
-  if (Series* series = find_series(comm, Name::of(name).bytes.data()))
-    series->saved_at = read_clock();
+  Series* series = find_series(comm, Name::of(name).bytes.data());
+  if (series == nullptr) return;
+  series->saved_at = read_clock();
+  series->is_claimed = false;
 }
 
 void settle_saves(std::string_view name) {

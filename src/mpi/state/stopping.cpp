@@ -7,7 +7,6 @@
 #include "mpi/comm/comm.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/port/srun_task.hpp"
-#include "wire/checkpoint.hpp"
 
 namespace tidelock::mpi::state {
 namespace {
@@ -17,6 +16,12 @@ bool has_offers = false;
 pid_t enlisted_process = 0;
 
 bool is_stopping() { return port::channel.page->is_saving_to_stop.load(); }
+
+// Under that name, or else under any.
+void note_nothing_to_save(const wire::CheckpointName& name) {
+  port::tell_engine(wire::CheckpointCall{
+      .call = fresh_contexts(1), .task = wire::CheckpointTask::kEnlist, .name = name});
+}
 
 // A scheduler signals every process of a job at about the same time. Any other SIGTERM kills the
 // rank as it would have, a second later.
@@ -37,7 +42,7 @@ void on_sigterm(int /*signal*/, siginfo_t* info, void* /*context*/) {
 
 void enlist() {
   if (std::exchange(is_enlisted, true)) return;
-  note_nothing_to_save();
+  note_nothing_to_save({});
   struct sigaction action {};
   sigaction(SIGTERM, nullptr, &action);
   if (port::channel.page->folder_job == 0 || port::is_srun_task() || action.sa_handler != SIG_DFL)
@@ -53,14 +58,15 @@ void note_offers() {
   has_offers = true;
 }
 
-void note_nothing_to_save() {
+void note_end_of_task(const wire::CheckpointName& name) {
   has_offers = false;
-  port::tell_engine(
-      wire::CheckpointCall{.call = fresh_contexts(1), .task = wire::CheckpointTask::kEnlist});
+  note_nothing_to_save(name);
 }
 
 void stand_by_if_stopping() {
   enlist();
+  if (has_offers || !is_stopping()) return;
+  note_nothing_to_save({});
   port::wait_until([] { return has_offers || !is_stopping(); });
 }
 

@@ -3,8 +3,8 @@
 namespace tidelock::protocol::checkpoint {
 
 bool Calls::begin(Rank rank, const wire::CheckpointCall& call, Window window) {
-  const Join note{call.call, call.task, call.member, call.members, window.size,
-                  call.step, {},        rank,        call.excerpt};
+  const Join note{call.call, call.task, call.member,  call.members, window.size, call.step,
+                  {},        rank,      call.excerpt, {},           call.claim};
   const auto [place, added] =
       calls_.try_emplace(call.call, Call{call.name, note, std::move(window.memory)});
   if (!added) return false;

@@ -3,6 +3,7 @@
 
 #include "data/run.hpp"
 #include "protocol/checkpoint/codec.hpp"
+#include "protocol/checkpoint/tenure.hpp"
 #include "protocol/disk/catalog.hpp"
 #include "wire/checkpoint.hpp"
 
@@ -96,6 +97,7 @@ struct Join {
   Rank rank = 0;
   Excerpt excerpt;
   Facts facts;  // that came with that outcome
+  wire::CheckpointClaim claim;
 };
 
 struct Leave {
@@ -246,6 +248,7 @@ struct Replica {
   std::uint64_t gave_up = 0;  // see Disk
   std::uint64_t is_dropping = 0;
   Drop dropping;  // see Registrar
+  Tenure tenure;
 };
 
 struct Replicated {

@@ -18,8 +18,9 @@ constexpr Seconds kHeadStart = 60s;
 // So they count as one.
 constexpr Time kCatchUp = 5s;
 constexpr Time kTogether = 1s;
-constexpr Time kPlaceKeptFor = 5s;       // in the line for memory
-constexpr Time kLapsesAfter = 3s;        // beyond two gaps between meetings
+constexpr Time kPlaceKeptFor = 5s;  // in the line for memory
+constexpr Time kLapsesAfter = 3s;   // beyond two gaps between meetings
+constexpr Time kUnknownGap = 300s;
 constexpr std::size_t kMostNames = 256;  // of a rank, before lapsed ones are forgotten
 constexpr Time kNever = 1000h;
 // The cost of a first save is guessed.
@@ -46,30 +47,37 @@ void Pacer::note_lost_rank(Time now) {
   ranks_lost_ = now - began_ < kCatchUp ? 1 : ranks_lost_ + 1;
 }
 
-void Pacer::enlist(Rank rank) {
+void Pacer::enlist(Rank rank, const wire::CheckpointName& name) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
   saver.is_enlisted = true;
-  saver.offers = saver.is_asked = false;
-  for (Series& each : saver.series) each.has_lapsed = true;
+  for (Series& each : saver.series) each.has_lapsed |= name.text().empty() || each.name == name;
+  saver.offers = !std::ranges::all_of(saver.series, &Series::has_lapsed);
+  saver.is_asked &= saver.offers;
   saver.reserved = 0;
 }
 
 // No call says that a name has had its last offer. It lapses when others go on meeting without it,
-// so a rank that hangs keeps all its debts.
-Pacer::Series& Pacer::note_meeting(Saver& saver, const wire::CheckpointName& name, Time now) {
+// so a rank that hangs keeps all its debts. One that has met only once may be offered seldom, but
+// does not hold up the job's end.
+Pacer::Series& Pacer::note_meeting(Saver& saver, const wire::CheckpointName& name, Time now) const {
   std::vector<Series>& all = saver.series;
   auto own = std::ranges::find(all, name, &Series::name);
   if (own == all.end()) {
     if (all.size() >= kMostNames) std::erase_if(all, std::mem_fn(&Series::has_lapsed));
+    if (all.size() >= kMostNames) all.erase(std::ranges::min_element(all, {}, &Series::met_at));
     own = all.insert(all.end(), {.name = name, .met_at = now});
+  } else {
+    own->gap = now - std::exchange(own->met_at, now);
   }
-  own->gap = now - std::exchange(own->met_at, now);
   own->has_lapsed = false;
   own->has_met = true;
   own->is_asked |= saver.is_asked;
-  for (Series& each : all)
-    each.has_lapsed |= now - each.met_at > 2 * std::max(each.gap, own->gap) + kLapsesAfter;
+  for (Series& each : all) {
+    const Time gap =
+        std::max(each.gap.value_or(is_over_ ? 0s : kUnknownGap), own->gap.value_or(0s));
+    each.has_lapsed |= now - each.met_at > 2 * gap + kLapsesAfter;
+  }
   return *own;
 }
 

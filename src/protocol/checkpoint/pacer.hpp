@@ -36,8 +36,9 @@ class Pacer {
   // One whose share nobody knows. Those that come together count as the loss of one machine.
   void note_lost_rank(Time now);
 
-  // The rank makes State or Queue calls. It has nothing to save until its next offer.
-  void enlist(Rank rank);
+  // The rank makes State or Queue calls. It has nothing to save under that name, or else under any,
+  // until its next offer.
+  void enlist(Rank rank, const wire::CheckpointName& name = {});
   // The time from one save to the next, or none if the rank is to save now.
   std::optional<Time> advise(Rank rank, const wire::CheckpointOffer& offer, Time now,
                              const wire::CheckpointName& name = {});
@@ -67,7 +68,7 @@ class Pacer {
   struct Series {
     wire::CheckpointName name;
     Time met_at{};
-    Time gap{};               // between its last two meetings
+    std::optional<Time> gap;  // between its last two meetings
     bool has_lapsed = false;  // nobody waits for it, unless it meets again
     bool is_asked = false;
     bool has_met = false;
@@ -95,7 +96,7 @@ class Pacer {
   };
 
   static void ask(Saver& saver);
-  static Series& note_meeting(Saver& saver, const wire::CheckpointName& name, Time now);
+  Series& note_meeting(Saver& saver, const wire::CheckpointName& name, Time now) const;
 
   const Time fixed_;
   const Time began_;

@@ -72,8 +72,8 @@ void Registrar::receive(StoreId from, const Join& join) {
   if (!leading_ || join.call == 0 || join.member >= join.members ||
       join.rank >= post_.layout.ranks())
     return;
-  Call& call =
-      calls_.try_emplace(join.call, Call{join.task, join.members, join.step}).first->second;
+  Call& call = calls_.try_emplace(join.call, Call{join.task, join.members, join.step, join.claim})
+                   .first->second;
   if (join.members != call.size ||
       !call.members.try_emplace(join.member, Member{from, join.size, join.rank, join.excerpt})
            .second) {
@@ -252,7 +252,8 @@ void Registrar::send_replica(StoreId store) {
                        farthest_,
                        post_.disk != nullptr && post_.disk->gave_up,
                        dropping_.has_value(),
-                       dropping_.value_or(Drop{})};
+                       dropping_.value_or(Drop{}),
+                       tenure_};
     std::ranges::copy(part, post_.send(store, name_, note, part.size()));
     first += part.size();
   } while (first < all.size());
@@ -285,6 +286,7 @@ void Registrar::receive(StoreId from, const Replica& replica, Bytes part) {
             post_.now - std::clamp<Time>(Time(replica.age), 0s, Time::max() / 2), replica.lost != 0,
             replica.save, replica.edition});
   written_ = replica.written;
+  tenure_ = replica.tenure;
   reach_ = replica.reach;
   farthest_ = replica.farthest;
   is_moving_ = false;
@@ -307,7 +309,8 @@ bool Registrar::unneeded() const {
 }
 
 bool Registrar::may_leave() const {
-  return list_.blank() || (behind_.empty() && reach_.covers(post_.layout.holders(name_).reach));
+  return (list_.blank() && tenure_.blank()) ||
+         (behind_.empty() && reach_.covers(post_.layout.holders(name_).reach));
 }
 
 void Registrar::announce(int copies) {

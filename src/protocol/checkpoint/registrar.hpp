@@ -48,7 +48,9 @@ class Registrar : TermState {
 
  private:
   // registrar.cpp
-  bool has_list() const { return !list_.blank() || !drops_.empty() || dropping_; }
+  bool has_list() const {
+    return !list_.blank() || !drops_.empty() || dropping_ || !tenure_.blank();
+  }
   void begin_term();
   void take_over();
   bool update_successors();
@@ -65,7 +67,8 @@ class Registrar : TermState {
 
   // rounds.cpp
   bool start_something();
-  void serve(const Call& call);
+  void serve(Call& call);
+  void serve_claim(Call& call);
   void check_membership();
   void start_drop();
   void continue_drop();
@@ -149,6 +152,7 @@ class Registrar : TermState {
   SaveId written_;                   // likewise
   Reach reach_;                      // likewise
   Reach farthest_;                   // likewise
+  Tenure tenure_;                    // likewise
   // Likewise. The folder may lose the name at any moment, so this drop is finished before any other
   // call, whoever fails. Its call is 0 once the member has left.
   std::optional<Drop> dropping_;

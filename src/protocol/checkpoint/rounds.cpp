@@ -93,19 +93,34 @@ bool Registrar::start_something() {
   return true;
 }
 
-void Registrar::serve(const Call& call) {
+void Registrar::serve(Call& call) {
   const auto has_failed = [&](const auto& each) { return post_.host.has_failed(each.second.rank); };
   if (std::ranges::any_of(call.members, has_failed)) {
     // Its Leave may be far behind, and calls that began after its failure may have been served.
     conclude(serving_, Outcome::kAbandoned);
   } else if (call.task == Task::kSave) {
-    start_save(call);
+    tenure_.discards_save(call.claim) ? conclude(serving_, Outcome::kDiscarded) : start_save(call);
+  } else if (call.task == Task::kClaim) {
+    serve_claim(call);
   } else if (call.task == Task::kRestore || call.task == Task::kRead ||
              (call.task == Task::kSync && post_.disk != nullptr)) {
     check_membership();
   } else {
     start_drop();
   }
+}
+
+void Registrar::serve_claim(Call& call) {
+  if (!tenure_.yields_to(call.claim, list_.edition)) {
+    call.facts.rival = tenure_.team;
+    call.facts.rival_offers = tenure_.is_offered;
+    return conclude(serving_, Outcome::kClaimed);
+  }
+  point("granting_claim");
+  const Tenure last = tenure_;
+  tenure_.grant(call.claim, list_.edition);
+  if (tenure_ != last) replicate();
+  phase_ = Phase::kCommitting;
 }
 
 // A successor that has taken over does not answer, so an expelled registrar gets no further.
@@ -117,6 +132,9 @@ void Registrar::check_membership() {
 
 // Once its member has gone, no successor would know whom to tell.
 void Registrar::start_drop() {
+  const Tenure last = tenure_;
+  tenure_.drop(calls_.at(serving_).claim);
+  if (tenure_ != last) replicate();
   start_round(Phase::kDoubting);
   for (const auto& [store, segment] : holders())
     order(store, {.verb = Verb::kDoubt, .segment = segment});

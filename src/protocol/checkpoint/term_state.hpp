@@ -22,6 +22,7 @@ class TermState {
     Task task{};
     std::uint32_t size = 0;
     std::int64_t step = 0;
+    wire::CheckpointClaim claim;
     std::map<std::uint32_t, Member> members;
     std::set<StoreId> present;  // those that have neither left nor failed
     Outcome outcome = Outcome::kNone;

@@ -241,7 +241,7 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
 }
 
 void CheckpointStores::pace(Turn& turn, Rank rank, const wire::CheckpointCall& call) {
-  if (call.task == Task::kEnlist) return pacer_->enlist(rank);
+  if (call.task == Task::kEnlist) return pacer_->enlist(rank, call.name);
   wire::CheckpointResult result{.call = call.call, .outcome = Outcome::kDone};
   if (call.task == Task::kAdvise) {
     const auto interval = pacer_->advise(rank, call.offer, context_.clock.now().running, call.name);
@@ -270,7 +270,8 @@ checkpoint::Window CheckpointStores::open_arrays(Rank rank, wire::CheckpointCall
 
 void CheckpointStores::save_ended(const checkpoint::EndedSave& save) {
   const Outcome outcome = save.result.outcome;
-  pacer_->save_ended(save.rank, outcome == Outcome::kDone, save.name);
+  pacer_->save_ended(save.rank, outcome == Outcome::kDone || outcome == Outcome::kDiscarded,
+                     save.name);
   const bool has_failed = outcome == Outcome::kNoMemory && save.was_offered;
   if (!save.is_first_member || (outcome != Outcome::kDone && !has_failed)) return;
   const wire::CheckpointFacts& facts = save.result.facts;

@@ -46,6 +46,11 @@ bool Mirrors::serve(Call& call) {
       finish_drop(call, call.dropped ? windows_[*call.dropped] : *window);
       return true;
     }
+    if (MirrorUse{window->placement.use} == MirrorUse::kQueue && window->is_held() &&
+        call.asked.closed != wire::kFirstMirror + window->id) {
+      answer(call, MirrorOutcome::kOtherUse);
+      return true;
+    }
     call.dropped = window->id;
     call.wish = {name, next, Fate::kDropped};
     return false;

@@ -31,7 +31,8 @@ std::optional<Task> Client::take(const Taker& taker, Past past, const Layout& la
   check_layout(header_, layout, self_.job);
   if (past == Past::kHadLast) {
     // A team keeps its seats, by which its next attempt would get the last task again.
-    if (!self_.has_teams) complete(host_, {set(offsetof(Header, has_last_counted), 1)});
+    if (!self_.has_teams)
+      complete(host_, {{Kind::kOr, offsetof(Header, closed), {Header::kLastCounts}}});
     return kNone;
   }
   if (past == Past::kUnseated && !has_losses_changed()) {
@@ -50,7 +51,7 @@ std::optional<Task> Client::search(const Taker& taker) {
     header_ = survey.header();
     const Survey::Findings findings = survey.findings_for(taker, host_);
     calm_ = {findings.free.empty() ? losses : std::nullopt, header_.releases};
-    if (header_.has_last_counted != 0) return kNone;
+    if (header_.closed != 0) return kNone;
     if (!findings.free.empty()) {
       const auto ready = std::ranges::find_if(
           findings.free, [&](Task task) { return survey.stamp(task).has_value(); });
@@ -109,21 +110,21 @@ bool Client::claim(const Taker& taker, Task task, Stamp seen, bool is_seated) {
   const Stamp mine = Stamp::of_claim(self_.rank, self_.job + ++claims_);
   Stamp found;
   Word done = 0;
+  Word closed = 0;
   if (task == layout().last()) {
     epoch.push_back(swap_if(offsetof(Header, last), seen, mine, found));
-    epoch.push_back(get(offsetof(Header, has_last_counted), done));
   } else {
     epoch.push_back({Kind::kOr, layout().handed_out_mask(task), {Masks::bit_of(task)}});
     epoch.push_back(swap_if(layout().stamp(task), seen, mine, found));
     epoch.push_back(get(layout().done_mask(task), done));
   }
+  epoch.push_back(get(offsetof(Header, closed), closed));
   complete(host_, epoch);
   point("queue_claimed");
   claimed_ = task;
   claim_ = mine;
   has_taken_over_ = seen != Stamp{};
-  if (task != layout().last()) done &= Masks::bit_of(task);
-  return done == 0 && (found == seen || found == mine);
+  return closed == 0 && (done & Masks::bit_of(task)) == 0 && (found == seen || found == mine);
 }
 
 void Client::seat(Epoch& epoch, const Taker& taker, std::optional<Task> task) const {
@@ -152,7 +153,7 @@ bool Client::has_news() {
   if (watched_) epoch.push_back(get(layout().done_mask(*watched_), done));
   complete(host_, epoch);
   const auto lives = [this](Rank rank) { return host_.standing(rank) == Standing::kLive; };
-  return header_.has_last_counted != 0 || header_.releases != calm_.releases ||
+  return header_.closed != 0 || header_.releases != calm_.releases ||
          (watched_ && (done & Masks::bit_of(*watched_)) != 0) ||
          !std::ranges::all_of(awaited_, lives);
 }

@@ -40,6 +40,10 @@ struct Stamp {
 struct Header {
   static constexpr Word kFormat = 0x3145'5545'5551'4c54;  // "TLQUEUE1"
 
+  // For `closed`. The first is only for jobs without teams.
+  static constexpr Word kLastCounts = 1;
+  static Word dropped_in(Word job) { return ~job; }
+
   // One word, which is not zero, so that one compare-and-swap settles both.
   static Word sizes_of(Task tasks, std::int64_t result_bytes) {
     return static_cast<Word>(tasks + 1) << 32 | result_bytes;
@@ -57,7 +61,7 @@ struct Header {
   std::int64_t seats = 0;
   Word releases = 0;  // rises when a living rank lets go of a task that may be undone
   Stamp last;
-  Word has_last_counted = 0;  // only without teams
+  Word closed = 0;  // nothing is left to hand out
 };
 static_assert(sizeof(Header) == 72);
 

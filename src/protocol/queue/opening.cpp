@@ -27,13 +27,14 @@ Header begin(Host& host, const Layout& layout, Word job) {
 // After any first part of this, the header still describes the window, and is not of this job. New
 // tasks lie where the old seats were.
 Epoch handover(const Header& old, const Layout& layout, Word job) {
+  const Word drop = old.closed & ~Header::kLastCounts;
   return {{Operation::Kind::kReplace, Layout::of(old).seat(0), std::vector<Word>(old.seats)},
           set(offsetof(Header, seats), 0),
           set(offsetof(Header, drawn), std::min(old.drawn, old.tasks())),
           set(offsetof(Header, sizes), Header::sizes_of(layout.tasks, layout.result_bytes)),
           set(offsetof(Header, releases), old.drawn > 0 ? 1 : 0),
           set(offsetof(Header, last), 0),
-          set(offsetof(Header, has_last_counted), 0),
+          set(offsetof(Header, closed), drop == Header::dropped_in(job) ? drop : 0),
           set(offsetof(Header, job), job)};
 }
 
@@ -44,6 +45,14 @@ Header read_header(Host& host) {
   complete(host, {get(0, header)});
   if (header.format != 0 && header.format != Header::kFormat)
     throw Refusal("has a format that this release does not know");
+  return header;
+}
+
+Header close(Host& host, Word job) {
+  Header header = read_header(host);
+  complete(host, {set(offsetof(Header, closed),
+                      (header.closed & Header::kLastCounts) | Header::dropped_in(job)),
+                  get(0, header)});
   return header;
 }
 

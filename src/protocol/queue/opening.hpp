@@ -14,6 +14,8 @@ struct Refusal : std::invalid_argument {
 
 // Throws Refusal if a later release has made the queue.
 Header read_header(Host& host);
+// For a drop. From then on, no take in this job gets a task.
+Header close(Host& host, Word job);
 
 // Throws Refusal unless the job may use a queue that has this header with that layout.
 void check_layout(const Header& header, const Layout& layout, Word job);
