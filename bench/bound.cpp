@@ -36,7 +36,7 @@ struct Settings {
   double seconds = 15;
   bool repeats = false;
   bool is_alone = false;
-  Options model{.group = kSeats};
+  Model model{.group = kSeats};
 };
 
 Time from_seconds(double seconds) { return Time(static_cast<Time::rep>(seconds * 1e9)); }

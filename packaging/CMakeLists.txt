@@ -12,8 +12,14 @@ set(bin ${CMAKE_BINARY_DIR}/bin)
 install(PROGRAMS ${bin}/mpicc ${bin}/mpicxx DESTINATION bin)
 install(DIRECTORY ${CMAKE_BINARY_DIR}/include DESTINATION .)
 # The example builds every source that it finds, so none of an earlier release's may stay.
-install(CODE [[file(REMOVE
-  "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/tidelock/examples/ensemble/recovery/gathering.cpp")]])
+install(CODE [[
+  foreach(name faults member outcome placement world report/answer report/events report/logbook
+      report/measurements report/summary recovery/crew recovery/gathering recovery/lasting_memory
+      recovery/meetings recovery/note recovery/order recovery/queue recovery/recruits recovery/round
+      recovery/saves recovery/survivors recovery/team recovery/window)
+    set(stem "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/tidelock/examples/ensemble/${name}")
+    file(REMOVE "${stem}.cpp" "${stem}.hpp")
+  endforeach()]])
 install(DIRECTORY ../python ../examples DESTINATION share/tidelock
   USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 # The demo finds its program at the same path in the build folder and in an installed tree.

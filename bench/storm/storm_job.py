@@ -34,7 +34,7 @@ class Job:
         words += ["--spare-machines", settings.spare_machines]
         words += ["--expel-after", settings.expel_after, "--timeout", settings.time_limit]
         words += ["--checkpoint-dir", folder / "saves"] if saves and settings.disk else []
-        words += [settings.build / "examples/ensemble/ensemble", *shlex.split(settings.model)]
+        words += [settings.build / "tests/mending/ensemble", *shlex.split(settings.model)]
         words += ["--output", folder, "--check", 0, "--tick", settings.tick]
         words += ["--checkpoint-every", settings.save_every] if saves else []
         self.started = time.time()

@@ -1,46 +1,25 @@
-// The ensemble's command line.
+// The ensemble's command line, and this rank's place in the job.
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
 #include <string>
-#include <vector>
+
+#include "common/run.hpp"
 
 namespace ensemble {
 
-inline constexpr int kMaxGroup = 32;
-
-struct Options {
-  bool keeps_groups_whole() const { return save_steps > 0 || save_seconds > 0 || spares > 0; }
-
-  int members = 16;
-  double seconds = 0;  // when positive, no new member is drawn after this long
-  int steps = 400;
-  std::uint64_t seed = 1;
-
-  int group = 4;
-  int tile = 64;
-  std::vector<int> layers = {1, 1, 4, 16, 60};  // of each tracer
-  int strips_per_epoch = 8;
-  std::size_t window_mib = 0;
-
-  bool spread = true;
-  int ranks_per_machine = 0;  // 0: ask MPI
-  bool one_queue = false;
-  bool outside_news = false;
-  int nap_us = 100;
-
-  int save_steps = 0;  // between two checkpoints
-  double save_seconds = 0;
-  int spares = 0;
-
-  std::vector<std::string> faults;
-  int check = 1;
-  std::string output;
-  double tick = 1;
+struct Options : Run {
+  int job_ranks = 0;
+  int job_rank = 0;  // as in the first attempts
+  int attempt = 1;
+  // It depends on the model, so that the results and saves of two models can never mix.
+  std::string queue;
 };
 
-// Collective. Finalizes and exits after --help or a bad command line.
+// Collective. Leaves after --help or a bad command line.
 Options parse_options(int argc, char** argv);
+
+// Collective. Every team leaves, but only the first prints `text` and exits with `status`: any
+// other failure could end the job before the text is out.
+[[noreturn]] void leave(const Options& options, int status, const std::string& text);
 
 }  // namespace ensemble

@@ -29,21 +29,14 @@ plot [0:width_km] [0:*] \
 unset multiplot
 
 set output "timeline.png"
-set multiplot layout 2,1 margins 0.11, 0.97, 0.13, 0.9 spacing 0.1
 unset title
-unset xlabel
-set key at graph 1, 1.17 right horizontal
-set ylabel "operations a second"
-set format y "%.1s %c"
+set key at graph 1, 1.1 right horizontal
+set tmargin 3
+set xlabel "seconds"
+set ylabel "steps a second that count"
 set offsets 0, 0, graph 0.1, 0
 plot [0:*] [0:*] "timeline.csv" skip 1 using 1:2 with steps lw 2 lc "#2a7fb8" notitle, \
-  "" skip 1 using 1:($5 > 0 ? $2 : NaN) with points pt 2 ps 1.5 lw 2 lc "#d7301f" \
-    title "a group goes on without a rank", \
-  "" skip 1 using 1:($6 > 0 ? $2 : NaN) with points pt 6 ps 2 lw 2 lc "#444444" \
-    title "a lock is reclaimed"
-set xlabel "seconds"
-set ylabel "slowest 1% (ms)"
-set format y "%g"
-plot [0:*] [0:*] "timeline.csv" skip 1 using 1:($2 > 0 ? $4 : NaN) \
-  with steps lw 2 lc "#2a7fb8" notitle
-unset multiplot
+  "" skip 1 using 1:($4 > 0 ? $2 : NaN) with points pt 2 ps 1.5 lw 2 lc "#d7301f" \
+    title "a team resumes from its save", \
+  "" skip 1 using 1:($5 > 0 ? $2 : NaN) with points pt 6 ps 2 lw 2 lc "#444444" \
+    title "a reclaimed lock is repaired"

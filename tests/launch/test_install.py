@@ -59,7 +59,7 @@ source=$TREE/share/tidelock/examples/ensemble
 find "$source" -name '*.cpp' |
   xargs -n 4 -P 4 mpicxx -std=c++20 -ffp-contract=off -DFMT_HEADER_ONLY -I"$source" -c
 mpicxx ./*.o -o ensemble
-mpiexec -n 12 --machines 3 ./ensemble --members 4 --steps 10 --tile 16 --fault kill:5:drawn:1
+mpiexec -n 12 --machines 3 --team-size 4 ./ensemble --members 4 --steps 10 --fault kill:5:start:1
 """
 
 pytestmark = [
@@ -125,7 +125,8 @@ def test_an_installed_tree(mpi, home, tmp_path, way):
     # The two trees hold the same sources, and compiling them is slow.
     if way == "package" or from_clone:
         result = run_as_user(mpi, home, BUILD_THE_ENSEMBLE)
-        assert "4 members, each counted once" in result.stdout and "lost rank 5" in result.stderr
+        assert "4 members, each counted once" in result.stdout
+        assert "team 1 started again" in result.stderr
 
 
 def test_another_mpi_is_not_overwritten(mpi, tmp_path):

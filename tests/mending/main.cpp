@@ -32,7 +32,7 @@ class Ensemble {
       return 0;
     }
     if (how == Birth::kLaunched) {
-      faults::arm(options_.faults);
+      faults::arm(options_.faults, world_rank(), 1);
       plan_first_round();
     } else if (report_for_duty()) {
       enrol(true);

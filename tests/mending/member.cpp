@@ -17,18 +17,10 @@ struct Neighbours {
   std::vector<int> seats;
 };
 
-// An inner tile sends twice as much as a corner, and all ranks of a machine have the same seat. So
-// each member shifts the seats as on a torus, where a machine's neighbours stay the same four. The
-// tiles of a smaller crew differ in size, and would not fit another seat's checkpoint window.
+// The tiles of a smaller crew differ in size, and would not fit another seat's checkpoint window.
 std::vector<int> seats_by_tile(const Options& options, const Crew& crew, const Tiling& tiling) {
-  std::vector<int> seats = crew.seats();
-  if (std::ssize(seats) != options.group) return seats;
-  const auto shift = static_cast<int>(mix(crew.member()) % seats.size());
-  const int across = shift % tiling.columns;
-  std::rotate(seats.begin(), seats.begin() + (shift - across), seats.end());
-  for (auto row = seats.begin(); row != seats.end(); row += tiling.columns)
-    std::rotate(row, row + across, row + tiling.columns);
-  return seats;
+  const std::vector<int>& seats = crew.seats();
+  return std::ssize(seats) == options.group ? tiling.shifted(seats, crew.member()) : seats;
 }
 
 Neighbours neighbours_of(const std::vector<int>& seats, const Tiling& tiling, int index) {
@@ -105,6 +97,7 @@ Outcome compute_member(const Options& options, double start_date, const Coast& c
                    tile.fill_halo(neighbours.sides[n], field, strip);
                  });
     tile.advance(step);
+    options.sleep();
     logbook.mark(true);
     progress.note(step + 1, coast.steps, start_date + now());
     team.after(step + 1, tile, progress);

@@ -2,17 +2,10 @@
 #include "world.hpp"
 
 #include <algorithm>
-#include <chrono>
 #include <numeric>
 
 namespace ensemble {
 namespace {
-
-double steady_seconds() {
-  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
-}
-
-double clock_start = steady_seconds();
 
 struct Regulars {
   Regulars() {
@@ -90,14 +83,6 @@ int index_in_sorted(const std::vector<int>& ranks, int rank) {
   if (rank >= 0 && rank < std::ssize(ranks) && ranks[rank] == rank) return rank;  // until a loss
   const auto found = std::ranges::lower_bound(ranks, rank);
   return found == ranks.end() || *found != rank ? -1 : static_cast<int>(found - ranks.begin());
-}
-
-double now() { return steady_seconds() - clock_start; }
-
-void set_clock(double seconds) { clock_start = steady_seconds() - seconds; }
-
-double date() {
-  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
 }  // namespace ensemble

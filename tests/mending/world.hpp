@@ -1,4 +1,4 @@
-// The job as a whole: its ranks, and a clock that they share.
+// The job as a whole: its ranks.
 #pragma once
 
 #define OMPI_SKIP_MPICXX
@@ -9,6 +9,8 @@
 #endif
 
 #include <vector>
+
+#include "common/clock.hpp"
 
 namespace ensemble {
 
@@ -29,10 +31,5 @@ int index_of_regular(int rank);  // in that; -1 if it is long gone
 std::vector<int> members_of(MPI_Comm comm);
 int index_in(const std::vector<int>& ranks, int rank);  // -1 if it is not there
 int index_in_sorted(const std::vector<int>& ranks, int rank);
-
-// The seconds since the ranks, coming from a collective call, first set the clock.
-double now();
-void set_clock(double seconds);
-double date();  // in seconds since 1970, by this host's clock
 
 }  // namespace ensemble

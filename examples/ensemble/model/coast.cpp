@@ -1,7 +1,14 @@
 // Shapes the sea floor and the storms with arithmetic alone, so that no libm can change a bit.
 #include "model/coast.hpp"
 
+#include <algorithm>
+
 namespace ensemble {
+namespace {
+
+double fraction_of(std::uint64_t bits) { return static_cast<double>(bits >> 11) * 0x1p-53; }
+
+}  // namespace
 
 Tiling::Tiling(int count) : columns(count), rows(1) {
   for (int divisor = 2; divisor * divisor <= count; ++divisor) {
@@ -16,12 +23,22 @@ int Tiling::neighbour(int tile, Side side) const {
   return column < 0 || column >= columns || row < 0 || row >= rows ? -1 : row * columns + column;
 }
 
-Coast::Coast(const Options& options)
-    : width(options.tile * Tiling(options.group).columns),
-      height(options.tile * Tiling(options.group).rows),
-      steps(options.steps),
+std::vector<int> Tiling::shifted(std::vector<int> places, int member) const {
+  const auto shift = static_cast<int>(mix(member) % places.size());
+  const int across = shift % columns;
+  std::rotate(places.begin(), places.begin() + (shift - across), places.end());
+  for (auto row = places.begin(); row != places.end(); row += columns)
+    std::rotate(row, row + across, row + columns);
+  return places;
+}
+
+Coast::Coast(const Model& model)
+    : width(model.tile * Tiling(model.group).columns),
+      height(model.tile * Tiling(model.group).rows),
+      steps(model.steps),
+      has_noise(model.noise),
       layers{1, 1, 1} {
-  layers.insert(layers.end(), options.layers.begin(), options.layers.end());
+  layers.insert(layers.end(), model.layers.begin(), model.layers.end());
 }
 
 double Coast::depth(int x, int y) const {
@@ -33,11 +50,15 @@ double Coast::depth(int x, int y) const {
   return north > shore ? 0 : 6 + 34 * (shore - north) / shore;
 }
 
+double Coast::noise(int x, int y, int plane) const {
+  return has_noise ? fraction_of(mix(mix(std::uint64_t{1} * y * width + x) + plane)) : 0;
+}
+
 Storm::Storm(const Coast& coast, std::uint64_t seed, int member) {
   std::uint64_t state = mix(mix(seed) + member);
   const auto between = [&](double low, double high) {
     state = mix(state);
-    return low + (high - low) * static_cast<double>(state >> 11) * 0x1p-53;
+    return low + (high - low) * fraction_of(state);
   };
   const double cells_per_step = between(5, 9) * kStepSeconds / kCellMetres;
   landfall_x = between(0.3, 0.7) * coast.width;

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "options.hpp"
+#include "model/model.hpp"
 
 namespace ensemble {
 
@@ -19,6 +19,10 @@ inline constexpr Side kSides[] = {kWest, kEast, kSouth, kNorth};
 struct Tiling {
   explicit Tiling(int count);
   int neighbour(int tile, Side side) const;  // -1 at the domain's edge
+  // An inner tile sends twice as much as a corner, and all ranks of a machine may have the same
+  // place in their groups. So each member shifts the places as on a torus, where a machine's
+  // neighbours stay the same four. This gives what `places` has for each tile.
+  std::vector<int> shifted(std::vector<int> places, int member) const;
 
   int columns;
   int rows;
@@ -26,12 +30,15 @@ struct Tiling {
 
 // A closed basin whose shelf rises to a northern shore with one funnel-shaped bay.
 struct Coast {
-  explicit Coast(const Options& options);
+  explicit Coast(const Model& model);
   double depth(int x, int y) const;  // metres at rest; 0 on land and outside the domain
+  // From 0 to 1, and different in each cell and plane of the state; always 0 without noise.
+  double noise(int x, int y, int plane) const;
 
   int width;
   int height;
   int steps;
+  bool has_noise;
   std::vector<int> layers;  // of each field: elevation, two transports, then the tracers
 };
 

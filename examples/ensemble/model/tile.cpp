@@ -19,6 +19,8 @@ constexpr double kWindDrag = 3e-6;  // the drag coefficient times the ratio of a
 constexpr double kBottomDrag = 2.5e-3;
 constexpr double kLeastDepth = 1;
 constexpr double kCourant = kStepSeconds / kCellMetres;
+constexpr double kRipple = 1e-3;  // in metres, or square metres a second
+constexpr double kTracerNoise = 35;
 
 int cut(int cells, int parts, int part) { return cells * part / parts; }
 
@@ -54,8 +56,22 @@ Tile::Tile(const Coast& coast, const Storm& storm, const Tiling& tiling, int ind
       wet_[at(x, y)] = depth_[at(x, y)] > 0;
       // Tracers start out proportional to depth, like salinity off a river coast.
       std::ranges::fill(tracers_.column(x, y), depth_[at(x, y)]);
+      if (coast.has_noise && x >= 0 && x < width_ && y >= 0 && y < height_) add_noise(x, y);
     }
   }
+}
+
+// Land gets it too, where it stays. A real model has fields of its own there.
+void Tile::add_noise(int x, int y) {
+  int plane = 0;
+  for (Plane& field : fields_) field[at(x, y)] = first_ripple(x, y, plane++);
+  peak_[at(x, y)] = first_ripple(x, y, plane++);
+  for (double& layer : tracers_.column(x, y))
+    layer += kTracerNoise * coast_.noise(left_ + x, bottom_ + y, plane++);
+}
+
+double Tile::first_ripple(int x, int y, int field) const {
+  return kRipple * coast_.noise(left_ + x, bottom_ + y, field);
 }
 
 Tile::Line Tile::line(Side side, int outwards) const {
@@ -187,6 +203,14 @@ void Tile::advance(int step) {
   tracers_.carry(inflow_);
 }
 
+Tile::Arrays Tile::arrays() {
+  return {{{"elevation", fields_[kElevation]},
+           {"eastward", fields_[kEastward]},
+           {"northward", fields_[kNorthward]},
+           {"peak", peak_},
+           {"tracers", tracers_.rows()}}};
+}
+
 std::size_t Tile::state_length(const Coast& coast, const Tiling& tiling, int index) {
   const std::size_t width = length_of(coast.width, tiling.columns, index % tiling.columns);
   const std::size_t height = length_of(coast.height, tiling.rows, index / tiling.columns);
@@ -238,7 +262,8 @@ Result Tile::result() const {
       const int i = at(x, y);
       if (wet_[i] == 0) continue;
       result.checksum += hashes[x];
-      result.volume += std::llround(fields_[kElevation][i] / Result::kVolumeUnit);
+      const double rise = fields_[kElevation][i] - first_ripple(x, y, kElevation);
+      result.volume += std::llround(rise / Result::kVolumeUnit);
       float& gauge = result.peak[(left_ + x) * kGauges / coast_.width];
       gauge = std::max(gauge, static_cast<float>(peak_[i]));
     }

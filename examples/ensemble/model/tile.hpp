@@ -4,6 +4,8 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "model/coast.hpp"
@@ -35,7 +37,10 @@ class Tile {
   void fill_halo(Side side, int field, const double* strip);
 
   void advance(int step);  // needs the halo on each side that has a neighbour
-  // The state is all that a later step depends on. It leaves out the halo, which each step fills.
+  // The state is all that a later step depends on. These are its arrays, which each step may move.
+  using Arrays = std::array<std::pair<const char*, std::span<double>>, 5>;
+  Arrays arrays();
+  // The state without any halo, in one piece, as versions 2 and 3 of the saves have it.
   static std::size_t state_length(const Coast& coast, const Tiling& tiling, int index);
   double* store_state(double* to) const;  // these two return the state's end
   // It is stored field after field. Version 2 did that for each row in turn.
@@ -58,6 +63,8 @@ class Tile {
   static void visit_line(Self& self, Line line, int field, Visit visit);
   template <class Self, class Visit>
   static void visit_state(Self& self, int first_row, int end_row, Visit visit);
+  void add_noise(int x, int y);
+  double first_ripple(int x, int y, int field) const;
   void find_velocities();
   void find_fluxes(int stride, const Plane& speed, const Plane& along, const Plane& across,
                    Fluxes& fluxes) const;

@@ -26,6 +26,11 @@ class Tracers {
     return {cells_[at(x, y)].layer, std::size_t(layers_)};
   }
 
+  // Where the tile's rows lie until the next step, with the halo cell at each end.
+  std::span<double> rows() {
+    return {cells_[at(-1, 0)].layer, (at(-1, height_) - at(-1, 0)) * kBlock};
+  }
+
   void carry(const Inflows& inflow);  // needs the halo on each side that has a neighbour
 
  private:

@@ -1,24 +1,23 @@
-// A run that a later job can continue: the checkpoint folder's settings, and the request to stop.
+// What a checkpoint folder of an earlier job holds, and the saves of versions 2 and 3.
 #pragma once
 
+#include <optional>
+
+#include "mpi.hpp"
 #include "options.hpp"
+#include "report/figures.hpp"
 
 namespace ensemble {
 
 // Of all that the ensemble saves. It must continue the sample of each version in tests/ensemble.
-inline constexpr int kStoredVersion = 3;
+inline constexpr int kStoredVersion = 4;
 
-enum class Folder { kNone, kNew, kContinued };
+enum class Folder { kOurs, kOld };  // the first also if there is none
 
-// Collective. Finalizes and exits if the folder is from a run with another answer.
+// These are collective. The first leaves if the folder is from a run with another answer.
 Folder open_folder(const Options& options);
-
-// Tells substitutes that have lost their regulars, and so hear nothing else, that the answer is
-// out.
-void record_finish(double start_date);
-bool has_finished(double start_date);
-
-void catch_sigterm();
-bool is_asked_to_stop();
+std::optional<Outcome> read_old_outcome(MPI_Comm group, int member);
+// Returns the step, which is 0 if there is no save for this group.
+int read_old_tile(MPI_Comm group, int member, const Coast& coast, Tile& tile, Progress& progress);
 
 }  // namespace ensemble

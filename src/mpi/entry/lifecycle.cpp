@@ -29,6 +29,7 @@
 #include "mpi/port/python.hpp"
 #include "mpi/port/python_files.hpp"
 #include "mpi/port/python_reductions.hpp"
+#include "mpi/port/teams.hpp"
 #include "mpi/port/worlds.hpp"
 #include "mpi/queue/queue.hpp"
 #include "mpi/rma/finish.hpp"
@@ -169,6 +170,7 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   const bool has_arguments = argc != nullptr && argv != nullptr;
   Info info = has_arguments ? describe_environment(*argc, *argv) : describe_environment(0, nullptr);
   info.set("maxprocs", std::to_string(port::world_size()));
+  if (port::team_count() > 0) info.set("mpix_team_size", std::to_string(port::world_size()));
   info.set("host", port::machine_name());
   info.set("thread_level", level);
   set_initial_errhandler(info);

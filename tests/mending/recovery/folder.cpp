@@ -2,7 +2,6 @@
 #include "recovery/folder.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <array>
 #include <csignal>
@@ -42,9 +41,7 @@ struct Settings {
 // All that a member's result depends on. Members may be added to a run.
 Settings settings_of(const Options& o) {
   Settings settings;
-  fmt::format_to_n(settings.text.begin(), settings.text.size() - 1,
-                   "--seed {} --steps {} --group {} --tile {} --layers {}", o.seed, o.steps,
-                   o.group, o.tile, fmt::join(o.layers, ","));
+  o.model_options().copy(settings.text.data(), settings.text.size() - 1);
   return settings;
 }
 

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "faults.hpp"
@@ -29,16 +28,7 @@ void Row::add(const Row& other) {
   crossing += other.crossing;
   bytes += other.bytes;
   epochs += other.epochs;
-  for (int bucket = 0; bucket < kBuckets; ++bucket) latency[bucket] += other.latency[bucket];
-}
-
-double Row::quantile(double fraction) const {
-  double remaining = fraction * static_cast<double>(epochs);
-  for (int bucket = 0; bucket < kBuckets && epochs > 0; ++bucket) {
-    remaining -= static_cast<double>(latency[bucket]);
-    if (remaining <= 0) return 1e-6 * std::exp2((bucket + 0.5) / kBucketsPerDoubling);
-  }
-  return 0;
+  latencies.add(other.latencies);
 }
 
 void add_rows(std::vector<Row>& sum, const std::vector<Row>& rows) {
@@ -71,8 +61,7 @@ void Logbook::count_epoch(int target, std::span<const Letter> strips, double sta
     totals.smallest_strip = totals.operations++ ? std::min(totals.smallest_strip, bytes) : bytes;
     totals.largest_strip = std::max(totals.largest_strip, bytes);
   }
-  const double bucket = std::log2(std::max((time - started) * 1e6, 1.0)) * Row::kBucketsPerDoubling;
-  ++row.latency[std::min(static_cast<int>(bucket), Row::kBuckets - 1)];
+  row.latencies.count(time - started);
   ++row.epochs;
 }
 

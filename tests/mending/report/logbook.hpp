@@ -2,11 +2,11 @@
 // they outlive it.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "common/latencies.hpp"
 #include "recovery/crew.hpp"
 #include "report/events.hpp"
 
@@ -14,17 +14,13 @@ namespace ensemble {
 
 // One tick of the timeline. Every field adds up across ranks.
 struct Row {
-  static constexpr int kBucketsPerDoubling = 4;
-  static constexpr int kBuckets = 24 * kBucketsPerDoubling;
-
   void add(const Row& other);
-  double quantile(double fraction) const;  // of the epochs' seconds, to within 10%
 
   std::int64_t operations = 0;
   std::int64_t crossing = 0;  // operations whose target is on another machine
   std::int64_t bytes = 0;
   std::int64_t epochs = 0;
-  std::array<std::int64_t, kBuckets> latency{};
+  Latencies latencies;
 };
 
 void add_rows(std::vector<Row>& sum, const std::vector<Row>& rows);

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "faults.hpp"
-#include "report/answer.hpp"
+#include "model/answer.hpp"
 #include "report/summary.hpp"
 
 namespace ensemble {
@@ -63,7 +63,7 @@ void Report::conclude(const Measurements& measured, Round& round) {
 
   printed_ = true;
   faults::at(faults::kReport);
-  const Answer answer(options_, coast_, results);
+  const Answer answer(coast_, options_.seed, results, options_.check);
   passed_ = answer.is_right();
   const Summary summary(options_, round.terms, placement_, window_bytes_, measured, answer,
                         progress);

@@ -5,9 +5,9 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
 #include <nlohmann/json.hpp>
+
+#include "common/files.hpp"
 
 namespace ensemble {
 namespace {
@@ -97,14 +97,9 @@ void Summary::print() const {
 std::string Summary::answer_lines() const {
   return fmt::format(
       "Job           {} ranks on {} machines, {} groups, halo windows of {:.1f} MiB\n"
-      "Answer        {:016x}, from {} members, each counted once\n"
-      "Surge         {:.2f} m at worst (member {}), {:.2f} m in the ensemble mean\n"
-      "Checks        {}: {} of {} serial runs give the same bits; volume drifts by {:.0e}\n",
+      "{}",
       full_size_, placement_.machines(), placement_.groups(),
-      static_cast<double>(window_bytes_) / (1 << 20), answer_.digest, answer_.members,
-      std::ranges::max(answer_.highest_peak), answer_.worst_member,
-      std::ranges::max(answer_.mean_peak), answer_.is_right() ? "passed" : "FAILED",
-      answer_.serial_matches, answer_.serial_runs, answer_.volume_drift);
+      static_cast<double>(window_bytes_) / (1 << 20), answer_.lines());
 }
 
 std::string Summary::speed_lines() const {
@@ -122,8 +117,8 @@ std::string Summary::speed_lines() const {
       work_seconds_, tick_rates_[tick_rates_.size() / 2], tick_rates_.front(),
       ratio(total_.operations, total_.epochs), extremes_.smallest_strip, extremes_.largest_strip,
       ratio(total_.bytes, total_.operations), 100 * ratio(total_.crossing, total_.operations),
-      1e3 * total_.quantile(0.5), 1e3 * total_.quantile(0.99), extremes_.longest_stall,
-      extremes_.longest.epoch, extremes_.longest.creation,
+      1e3 * total_.latencies.quantile(0.5), 1e3 * total_.latencies.quantile(0.99),
+      extremes_.longest_stall, extremes_.longest.epoch, extremes_.longest.creation,
       std::max(work_seconds_ - busy_seconds_, 0.0), measured_.gathered_at - work_seconds_);
 }
 
@@ -147,10 +142,10 @@ std::string Summary::timeline() const {
         return event.kind == kind && static_cast<int>(event.time / options_.tick) == tick;
       });
     };
-    text +=
-        fmt::format("{:g},{:.0f},{:.3f},{:.3f},{},{}\n", tick * options_.tick,
-                    static_cast<double>(row.operations) / options_.tick, 1e3 * row.quantile(0.5),
-                    1e3 * row.quantile(0.99), count(Event::kDropped), count(Event::kReclaimed));
+    text += fmt::format("{:g},{:.0f},{:.3f},{:.3f},{},{}\n", tick * options_.tick,
+                        static_cast<double>(row.operations) / options_.tick,
+                        1e3 * row.latencies.quantile(0.5), 1e3 * row.latencies.quantile(0.99),
+                        count(Event::kDropped), count(Event::kReclaimed));
     ++tick;
   }
   return text;
@@ -177,8 +172,8 @@ std::string Summary::json() const {
       {"smallest_bytes", extremes_.smallest_strip},
       {"largest_bytes", extremes_.largest_strip},
       {"crossing_share", ratio(total_.crossing, total_.operations)},
-      {"median_us", 1e6 * total_.quantile(0.5)},
-      {"p99_us", 1e6 * total_.quantile(0.99)},
+      {"median_us", 1e6 * total_.latencies.quantile(0.5)},
+      {"p99_us", 1e6 * total_.latencies.quantile(0.99)},
       {"worst_rank_share", worst_rank_share_},
       {"longest_stall_seconds", extremes_.longest_stall},
       {"longest_epoch_seconds", extremes_.longest.epoch},
@@ -192,29 +187,10 @@ std::string Summary::json() const {
 }
 
 bool Summary::write_files() const {
-  std::string coast = "gauge,mean_peak_m,highest_peak_m\n";
-  for (int gauge = 0; gauge < kGauges; ++gauge) {
-    coast += fmt::format("{},{:.4f},{:.4f}\n", gauge, answer_.mean_peak[gauge],
-                         answer_.highest_peak[gauge]);
-  }
-  std::string surge;
-  for (const auto& row : answer_.surge_map) surge += fmt::format("{:.3f}\n", fmt::join(row, ","));
-  try {
-    std::filesystem::create_directories(options_.output);
-    const auto write = [&](const char* name, const std::string& text) {
-      std::ofstream file(options_.output + '/' + name);
-      file.exceptions(std::ios::failbit | std::ios::badbit);
-      file << text << std::flush;
-    };
-    write("summary.json", json());
-    write("timeline.csv", timeline());
-    write("coast.csv", coast);
-    write("surge.csv", surge);
-    return true;
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "cannot write to {}: {}\n", options_.output, error.what());
-    return false;
-  }
+  return ensemble::write_files(options_.output, {{"summary.json", json()},
+                                                 {"timeline.csv", timeline()},
+                                                 {"coast.csv", answer_.coast_csv()},
+                                                 {"surge.csv", answer_.surge_csv()}});
 }
 
 }  // namespace ensemble

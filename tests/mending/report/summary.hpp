@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "report/answer.hpp"
+#include "model/answer.hpp"
 #include "report/report.hpp"
 
 namespace ensemble {

@@ -1,0 +1,6 @@
+set(example ${PROJECT_SOURCE_DIR}/examples/ensemble)
+file(GLOB model CONFIGURE_DEPENDS ${example}/model/*.cpp)
+add_mpi_test_program(example shrinking shrinking.cpp ${model})
+target_include_directories(example.shrinking PRIVATE ${example})
+target_compile_options(example.shrinking PRIVATE $<TARGET_PROPERTY:ensemble,COMPILE_OPTIONS>)
+target_link_libraries(example.shrinking PRIVATE tidelock_protocol)
