@@ -1,4 +1,5 @@
 // How a machine watches its own health, and what it does when any machine's changes.
+#include "protocol/checkpoint/pacer.hpp"
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
@@ -15,6 +16,7 @@ void Machine::tick_health() {
   std::ranges::copy_if(around.neighbours, std::back_inserter(around.trusted), [&](MachineId id) {
     return state(id) == MachineState::kLive && !health(id).slowness;
   });
+  if (has_teams()) around.bytes_to_move = stores_.pacer().offered_bytes();
   std::size_t members = 0;
   for (MachineId id = 0; id < directory_.machines(); ++id) members += is_parted(state(id)) ? 0 : 1;
   around.knows_all = members <= around.neighbours.size() + 1;

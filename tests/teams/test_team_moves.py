@@ -121,15 +121,28 @@ def test_a_job_ends_with_its_saves_on_disk_once_every_host_has_had_sigterm(teams
     assert all(f"team {team}" in listed for team in net.hosts)
 
 
-def test_teams_save_and_leave_a_slow_machine(teams):
-    start(teams, SPREAD, 4)
-    group, deadline = teams.places(2)[1].group, time.monotonic() + 120
+def slow_down(teams, group, stopped, running):
+    deadline = time.monotonic() + 120
     while not teams.events("machine_slow"):
         assert time.monotonic() < deadline, "it was never found slow"
         os.killpg(group, signal.SIGSTOP)
-        time.sleep(0.7)
+        time.sleep(stopped)
         os.killpg(group, signal.SIGCONT)
-        time.sleep(0.3)
+        time.sleep(running)
+
+
+def test_teams_save_and_leave_a_slow_machine(teams):
+    start(teams, SPREAD, 4)
+    slow_down(teams, teams.places(2)[1].group, 0.7, 0.3)
     for team in (2, 3):
         assert_moved(teams, team, "slow", [2, 4])
     teams.finish()
+
+
+def test_teams_save_and_leave_a_machine_that_is_not_sick_but_sets_their_pace(teams):
+    start(teams, SPREAD, 4)
+    slow_down(teams, teams.places(2)[1].group, 0.25, 0.25)
+    for team in (2, 3):
+        assert_moved(teams, team, "slow", [2, 4])
+    teams.finish()
+    assert teams.attempts() == {0: 1, 1: 1, 2: 2, 3: 2}

@@ -86,6 +86,7 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
                                   const wire::CheckpointName& name) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
+  saver.bytes = std::clamp<std::int64_t>(offer.bytes, 0, INT64_MAX >> 16);
   if (!std::exchange(saver.offers, true) && is_over_) ask(saver);
   if (note_meeting(saver, name, now).is_asked) return std::nullopt;
   if (is_over_) return kNever;
@@ -179,6 +180,15 @@ bool Pacer::offers(Rank rank) {
   const std::lock_guard lock(mutex_);
   const auto found = savers_.find(rank);
   return found != savers_.end() && found->second.offers;
+}
+
+std::optional<std::uint64_t> Pacer::offered_bytes() {
+  const std::lock_guard lock(mutex_);
+  std::optional<std::uint64_t> all;
+  for (const auto& [rank, saver] : savers_) {
+    if (saver.offers) all = all.value_or(0) + saver.bytes;
+  }
+  return all;
 }
 
 void Pacer::ask(Saver& saver) {

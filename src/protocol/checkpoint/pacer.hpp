@@ -53,6 +53,8 @@ class Pacer {
   void rank_ended(Rank rank);
 
   bool offers(Rank rank);
+  // The state of all ranks that offer, or none if no rank does.
+  std::optional<std::uint64_t> offered_bytes();
   // Its group saves each name at its next meeting, and again until a save is done.
   void ask_to_save(Rank rank);
   // False once each name that it still offers has a save that began after ask_to_save(), or the
@@ -83,6 +85,7 @@ class Pacer {
     bool is_asked = false;  // and has saved no name since
     std::vector<Series> series;
     ContextId group = 0;
+    std::uint64_t bytes = 0;  // that it last offered
     std::size_t reserved = 0;
     Time work{};       // for the save that is under way
     Time last_work{};  // for the last that was done

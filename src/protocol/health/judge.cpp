@@ -71,13 +71,16 @@ Symptom lost_time(const Slowness& found, bool matters) {
 
 // Kernels, tunnels and hypervisors work for the job's packets in no process of the job. So where
 // there are many, what a typical machine that is as busy loses is taken to be their cost.
-Symptom other_work(const Evidence& evidence, Thousandths least_packet_cost) {
+Thousandths packet_cost(const Evidence& evidence, Thousandths least_packet_cost) {
   std::vector<Vitals> busy = evidence.others;
   std::erase_if(busy, [&](const Vitals& other) {
     return 2 * other.core_percent < evidence.own.core_percent;
   });
-  const std::uint32_t cost =
-      busy.empty() ? kQuarter : std::max(typical(busy, &Vitals::other_work), least_packet_cost);
+  return busy.empty() ? kQuarter : std::max(typical(busy, &Vitals::other_work), least_packet_cost);
+}
+
+Symptom other_work(const Evidence& evidence, Thousandths least_packet_cost) {
+  const std::uint32_t cost = packet_cost(evidence, least_packet_cost);
   const Slowness found = compare(kOtherWork, evidence, &Vitals::other_work);
   const bool may_be_packets = is_at_work(evidence) && found.figure <= cost + kHalf;
   return lost_time(found, evidence.is_held_up && !may_be_packets);
@@ -128,6 +131,15 @@ std::array<Symptom, 6> symptoms(const Evidence& evidence, Thousandths least_pack
           loss(evidence, lossy_periods)};
 }
 
+std::array<Lag::Loss, 3> losses_of_time(const Evidence& evidence, Thousandths least_packet_cost) {
+  Slowness other = compare(kOtherWork, evidence, &Vitals::other_work);
+  if (is_at_work(evidence))
+    other.typical = std::max<std::uint32_t>(other.typical, packet_cost(evidence, least_packet_cost));
+  return {{{compare(kQuota, evidence, &Vitals::quota), evidence.wants_all_cores},
+           {compare(kStops, evidence, &Vitals::stops), true},
+           {other, evidence.wants_all_cores}}};
+}
+
 }  // namespace
 
 void Judge::end_period(const Evidence& evidence) {
@@ -140,6 +152,9 @@ void Judge::end_period(const Evidence& evidence) {
     const Thousandths cost = typical(evidence.others, &Vitals::other_work);
     least_packet_cost_ = std::clamp(cost, least_packet_cost_, kQuarter);
   }
+  // One that is sick is left anyway, and is good again as soon as its cause has gone.
+  lag_.end_period(evidence.length, losses_of_time(evidence, least_packet_cost_),
+                  slowness_ ? std::nullopt : evidence.bytes_to_move);
   // A stop makes its period long, but one stop alone must not name a machine.
   const int weight = evidence.length >= kPeriod * 3 / 2 ? 2 : 1;
   lossy_periods_ = evidence.own.loss >= kLeastLoss ? lossy_periods_ + 1 : 0;

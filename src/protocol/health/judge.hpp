@@ -3,7 +3,7 @@
 
 #include <bitset>
 
-#include "protocol/health/machine_health.hpp"
+#include "protocol/health/lag.hpp"
 #include "protocol/health/paths.hpp"
 
 namespace tidelock::protocol::health {
@@ -18,13 +18,15 @@ struct Evidence {
   bool is_crowded = false;  // by short bursts from many machines
   bool is_held_up = false;  // for lack of cores
   bool failed_load_test = false;
+  bool wants_all_cores = false;
+  std::optional<std::uint64_t> bytes_to_move;  // see Lag
 };
 
 class Judge {
  public:
   void end_period(const Evidence& evidence);
 
-  const Slowness& slowness() const { return slowness_; }
+  const Slowness& slowness() const { return slowness_ ? slowness_ : lag_.slowness(); }
   bool wants_load_test() const;
 
  private:
@@ -32,6 +34,7 @@ class Judge {
 
   std::array<History, number_of(Slowness::Cause::kLoss) + 1> histories_;  // by cause
   Slowness slowness_;
+  Lag lag_;
   int calm_periods_ = 0;   // in a row
   int lossy_periods_ = 0;  // in a row
   int calm_periods_wanted_ = 0;

@@ -94,7 +94,9 @@ Slowness Monitor::end_period(const Surroundings& surroundings) {
                      .kbit = kbit,
                      .is_crowded = surroundings.is_crowded,
                      .is_held_up = surroundings.cores.is_held_up(),
-                     .failed_load_test = load_test_.has_failed(now)});
+                     .failed_load_test = load_test_.has_failed(now),
+                     .wants_all_cores = surroundings.cores.wants_all_cores(),
+                     .bytes_to_move = surroundings.bytes_to_move});
   if (judge_.wants_load_test() && !paths.quickest.empty()) load_test_.start(now);
   return judge_.slowness();
 }

@@ -22,6 +22,7 @@ class Monitor {
     std::uint64_t bytes_received = 0;
     bool is_crowded = false;
     CoreReading cores;
+    std::optional<std::uint64_t> bytes_to_move;  // see Lag
   };
   using Send = std::function<void(MachineId to, Bytes datagram)>;
 
