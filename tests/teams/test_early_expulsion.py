@@ -134,6 +134,8 @@ def test_an_expelled_host_joins_again_and_waits_longer_each_time(teams):
         assert teams.places(2, attempt + 1)[0].host == silent.host
     assert waits[0] >= 1 and waits[1] >= 4
     assert waits[0] < 10, "it stayed as a machine does whose ranks still run"
+    asked = [teams.mpi.build / "bin/tidelock", "status", "--host", silent.host]
+    eventually(lambda: teams.mpi.spawn(*asked, env=teams.env).wait(check=False).returncode == 0)
     teams.finish()
 
 

@@ -126,11 +126,13 @@ Contact contact_job(const Choice& choice) {
   const JobNote note = choose_job(choice.job);
   const std::vector<Callee> callees = callees_of(note.id, note.hosts);
   if (choice.host.empty()) return ask(note.key, callees, note.hosts[0].name);
-  const auto host = std::ranges::find(note.hosts, plain_host(choice.host), &Host::name);
-  if (host == note.hosts.end()) {
+  // A host that has joined again keeps its name.
+  const auto host = std::ranges::find(note.hosts.rbegin(), note.hosts.rend(),
+                                      plain_host(choice.host), &Host::name);
+  if (host == note.hosts.rend()) {
     throw UserError(formatted("job {} has no machine {}", note.id, choice.host));
   }
-  return ask(note.key, {callees[host - note.hosts.begin()]}, host->name);
+  return ask(note.key, {callees[note.hosts.rend() - host - 1]}, host->name);
 }
 
 std::map<Rank, MachineId> machines_by_rank(const Json& job) {
