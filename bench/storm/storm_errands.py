@@ -9,9 +9,9 @@ import subprocess
 import tarfile
 from pathlib import Path
 
+from storm_job import PORTS, late_by, part_of
+
 POD = 16  # the hosts that the bare program spreads a group over
-# With --self, a host may still be trying to join the last job at the usual port.
-BOUND_PORT, GATHER_PORT = 7461, 7462
 RECORDS = ["events", "log", "record.json", "summary.json", "timeline.csv", "rate.json"]
 
 
@@ -19,9 +19,9 @@ def run_on(settings: argparse.Namespace, hosts: list[str], port: int, script: st
     """Runs a shell script on each host, and returns what this launcher is shown of the output."""
     words = [settings.build / "bin/mpiexec", "--bind-to", "none", "--timeout", settings.time_limit]
     words += ["-n", len(hosts), "--hosts", ",".join(f"{name}:1" for name in hosts)]
-    if settings.self:  # a host that was struck last comes late
+    if settings.self:
         words += ["--self", settings.self, "--key-file", settings.key_file, "--port", port]
-        words += ["--start-timeout", settings.interval + settings.expel_after + 180]
+        words += ["--start-timeout", late_by(settings)]
     command = [*map(str, words), "sh", "-c", script]
     return subprocess.run(
         command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True
@@ -31,18 +31,18 @@ def run_on(settings: argparse.Namespace, hosts: list[str], port: int, script: st
 def model_of(settings: argparse.Namespace) -> argparse.Namespace:
     """What the bound needs of the ensemble's options, with the ensemble's defaults."""
     parser = argparse.ArgumentParser(allow_abbrev=False)
-    for name, default in ("--group", 4), ("--tile", 64), ("--steps", 400):
+    for name, default in ("--tile", 64), ("--steps", 400):
         parser.add_argument(name, type=int, default=default)
     parser.add_argument("--layers")
-    parser.add_argument("--block", action="store_true")
+    parser.add_argument("--sleep")
     return parser.parse_known_args(shlex.split(settings.model))[0]
 
 
 def lacks_bound(settings: argparse.Namespace) -> str:
     """Why the bare program cannot stand for this job, if so."""
     model = model_of(settings)
-    if model.group != POD or model.layers or model.block:
-        return f"it needs --group {POD}, without --layers or --block"
+    if (settings.team_size, settings.team_span) != (POD, POD) or model.layers or model.sleep:
+        return f"it needs teams of {POD} that span as many machines, without --layers or --sleep"
     if settings.hosts and settings.machines % POD:
         return f"it needs a multiple of {POD} machines"
     return ""
@@ -65,9 +65,9 @@ def measure_bound(settings: argparse.Namespace) -> None:
             threads=$(($(nproc) < {settings.slots} ? $(nproc) : {settings.slots}))
             exec {shlex.join(words)} --hosts "$pod" --seat $((TIDELOCK_RANK % {POD})) \\
                 --threads $threads --tiles $(({settings.slots} / threads))"""
-        output = run_on(settings, hosts, BOUND_PORT, script)
+        output = run_on(settings, hosts, PORTS["bound"], script)
     rates = [json.loads(line)["steps_per_second"] for line in output.splitlines()]
-    folder = settings.results / "bound/hosts" / (settings.self or "all")
+    folder = part_of(settings, "bound")
     folder.mkdir(parents=True)
     (folder / "rate.json").write_text(json.dumps(rates))
 
@@ -87,7 +87,7 @@ def gather(settings: argparse.Namespace) -> None:
     script = f"""{{ (cd {shlex.quote(str(settings.results))} 2>/dev/null &&
         find . {names} | tar -czT - | base64 -w0); echo; }} |
         {shlex.quote(str(settings.build / "bench/gather"))}"""
-    for line in run_on(settings, settings.hosts, GATHER_PORT, script).split():
+    for line in run_on(settings, settings.hosts, PORTS["gather"], script).split():
         with tarfile.open(fileobj=io.BytesIO(base64.b64decode(line))) as archive:
             for member in archive:
                 path = Path(settings.results, member.name)

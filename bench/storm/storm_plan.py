@@ -8,35 +8,62 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class Strike:
+    loss: int  # from 1; neighbours that crash together share it
     host: int  # in host order
     kind: str  # kill, silence or slow
-    at: float  # seconds since the launch
+    at: float  # seconds since the job started
     back_at: float
 
 
+class Hosts:
+    """Which hosts have ranks, given that the job fills the empty machine that it has had longest."""
+
+    def __init__(self, settings: argparse.Namespace) -> None:
+        self.wanted = settings.machines
+        self.working = list(range(self.wanted))
+        self.empty = list(range(self.wanted, self.wanted + settings.spare_machines))
+        self.due: list[int] = []  # those that have yet to be struck in this round
+        self.away: list[Strike] = []
+
+    def advance(self, seconds: float) -> None:
+        self.empty += [strike.host for strike in self.away if strike.back_at < seconds]
+        self.away = [strike for strike in self.away if strike.back_at >= seconds]
+        while self.empty and len(self.working) < self.wanted:
+            self.working.append(self.empty.pop(0))
+
+    def take(self, count: int, chance: random.Random) -> list[int]:
+        """Neighbours with ranks. None, if the job would be left without a clear majority."""
+        if count > len(self.working) or 2 * (count + 1) >= len(self.working) + len(self.empty):
+            return []
+        if len(self.due) < count:
+            self.due = sorted(self.working)
+        first = chance.randrange(len(self.due) - count + 1)
+        taken = self.due[first : first + count]
+        self.due = [host for host in self.due if host not in taken]
+        self.working = [host for host in self.working if host not in taken]
+        return taken
+
+
 def plan_strikes(settings: argparse.Namespace) -> list[Strike]:
-    """Victims that still have their first ranks come first, so that no loss hits an empty host."""
-    chance = random.Random(settings.seed)
-    hosts = list(range(settings.machines + settings.spare_machines))
-    untouched = hosts[: settings.machines]
+    chance, hosts = random.Random(settings.seed), Hosts(settings)
     strikes: list[Strike] = []
-    down: list[int] = []
+    at = 0.0
     for loss in range(1, settings.losses + 1):
-        at = loss * settings.interval
+        at += chance.expovariate(1 / settings.interval) if settings.random else settings.interval
+        if at >= settings.time_limit:
+            break
+        hosts.advance(at)
         if loss == settings.slow_at:
-            slow = chance.choice(untouched or [host for host in hosts if host not in down])
-            strikes.append(Strike(slow, "slow", at, math.inf))
-            hosts.remove(slow)
-            untouched = [host for host in untouched if host != slow]
-        count = max(settings.rack, 1) if loss == 3 else 1
-        among = untouched if len(untouched) >= count else sorted(set(hosts) - set(down))
-        first = chance.randrange(len(among) - count + 1)
-        down = among[first : first + count]
-        kind = "kill" if loss % 2 else "silence"
-        strikes += [Strike(host, kind, at, (loss + 1) * settings.interval) for host in down]
-        untouched = [host for host in untouched if host not in down]
+            strikes += [Strike(loss, host, "slow", at, math.inf) for host in hosts.take(1, chance)]
+        is_rack = loss == 3 and settings.rack > 1
+        is_crash = is_rack or (chance.random() < 0.5 if settings.random else loss % 2 == 1)
+        kind = settings.only or ("kill" if is_crash else "silence")
+        for host in hosts.take(settings.rack if is_rack else 1, chance):
+            strikes.append(Strike(loss, host, kind, at, at + settings.away))
+            hosts.away.append(strikes[-1])
     return strikes
 
 
 def away_at(strikes: list[Strike], seconds: float) -> set[int]:
-    return {strike.host for strike in strikes if strike.at <= seconds <= strike.back_at}
+    """Those that are down or slow, or may just be coming back or about to be struck."""
+    return {each.host for each in strikes if each.at - 5 <= seconds <= each.back_at + 5}

@@ -1,14 +1,14 @@
-"""Compares the folders of a calm run and of a storm."""
+"""Compares the folders of a storm and of the calm runs around it."""
 
 import argparse
 import json
 import sys
 from collections import Counter
 from collections.abc import Callable
-from pathlib import Path
-from statistics import median
+from statistics import mean, median
 
 from storm_errands import bound_of, lacks_bound, model_of
+from storm_losses import LOSSES, losses_of, lost_team_seconds
 from storm_times import Times
 
 PHASES = {
@@ -36,14 +36,25 @@ RANKS = {
     "saving": "Saving",
     "recovering": "Recovering",
 }
+LOST = {
+    "silence": "Waiting for a silent machine",
+    "restart": "Starting again and restoring",
+    "again": "Computing steps again",
+    "saving": "Paused for saves",
+}
+FIGURES = {
+    "longest_epoch_seconds": "Longest epoch, s",
+    "longest_stall_seconds": "Longest wait between two steps, s",
+}
+RATE, WHOLE = "goodput_steps_per_second", "whole_seconds"
 TIME_LIMIT_STATUS = 124
 
 
 class Outcome:
-    def __init__(self, settings: argparse.Namespace, folder: Path) -> None:
+    def __init__(self, settings: argparse.Namespace, stage: str) -> None:
+        folder, self.title = settings.results / stage, stage.capitalize().replace("-", " ")
         records = [json.loads(path.read_text()) for path in folder.glob("hosts/*/record.json")]
-        # On SIGTERM the ensemble may still write a summary, of the part that it has done.
-        is_late = any(record["status"] == TIME_LIMIT_STATUS for record in records)
+        is_late = any(record.get("status") == TIME_LIMIT_STATUS for record in records)
         if is_late or not (folder / "summary.json").exists():
             why = "reached --time-limit" if is_late else "has no summary.json"
             sys.exit(f"{folder} {why}; see the logs under it, and `tidelock report` of its events")
@@ -55,34 +66,47 @@ class Outcome:
             for path in folder.glob("hosts/*/events")
             for line in path.read_text().splitlines()
         ]
-        self.struck = Counter(name for record in records for name in record["struck"])
+        strikes = [strike for record in records for strike in record["struck"]]
+        self.struck = Counter(strike["host"] for strike in strikes)
+        self.losses = losses_of(strikes, events)
         sick = {name for record in records for name in record["slowed"]} | set(self.struck)
         # A host that was struck saw little, and may have come back to a job that had ended.
         whole = [record for record in records if not record["struck"]] or records
         self.status = max(abs(record["status"]) for record in whole)
-        launched = max(record["start"] for record in records)
-        self.summary["whole_seconds"] = max(record["end"] for record in whole) - launched
-        self.summary["start_up_seconds"] = self.summary["start_time"] - launched
-        self.times = Times(events, launched, settings.machines, not settings.hosts)
+        self.launched = max(record["launch"] for record in records)
+        self.summary[WHOLE] = max(record["end"] for record in whole) - self.launched
+        self.times = Times(events, self.launched, settings.machines, not settings.hosts)
         self.saves = [event for event in events if event["event"] == "save"]
-        lost = {
-            event["machine"]: event["host"]
-            for event in events
-            if event["event"] in ("machine_crashed", "machine_expelled")
-        }
+        teams = settings.machines * settings.slots / settings.team_size
+        busy = self.summary["busy_seconds"]
+        lost_seconds = lost_team_seconds(events, self.summary["start_time"] + busy)
+        self.lost_shares = {name: lost_seconds[name] / (teams * busy) for name in LOST}
+        lost = {event["machine"]: event["host"] for event in events if event["event"] in LOSSES}
         self.healthy_machines_lost = (Counter(lost.values()) - self.struck).total()
         failed = [event for event in events if event["event"] == "rank_failed"]
-        self.healthy_ranks_lost = len(self.summary["dropped_survivors"]) + len(
+        self.healthy_ranks_lost = len(self.summary.get("dropped_survivors", [])) + len(
             {event["rank"] for event in failed if event["host"] not in sick}
         )
+        ends = [event for event in events if event["event"] == "team_ended"]
+        self.healthy_teams_ended = sum(
+            end["cause"] != "done" and sick.isdisjoint(end["hosts"]) for end in ends
+        )
+        self.checkpoints_lost = len(
+            {(each["name"], each["step"]) for each in events if each["event"] == "checkpoint_lost"}
+        )
+
+    def is_clean(self) -> bool:
+        unjust = self.healthy_machines_lost + self.healthy_ranks_lost + self.healthy_teams_ended
+        return not self.status and not unjust
 
 
-def print_table(settings: argparse.Namespace, calm: Outcome, storm: Outcome) -> None:
+def print_table(settings: argparse.Namespace, runs: list[Outcome]) -> None:
     def row(title: str, cell: Callable[[Outcome], str], note: str = "") -> None:
-        print(f"| {title} | {cell(calm)} | {cell(storm)} | {note} |")
+        print(f"| {title} | {' | '.join(map(cell, runs))} | {note} |")
 
-    def figure(title: str, name: str, note: str = "") -> None:
-        row(title, lambda run: f"{run.summary[name]:.1f}", note)
+    def figure(title: str, name: str) -> None:
+        if all(name in run.summary for run in runs):
+            row(title, lambda run: f"{run.summary[name]:.1f}")
 
     def heading(title: str) -> None:
         row(f"*{title}*", lambda run: "")
@@ -91,55 +115,98 @@ def print_table(settings: argparse.Namespace, calm: Outcome, storm: Outcome) -> 
         figures = ([save[name] for save in run.saves] for name in ("pause", "seconds"))
         return ", ".join(f"{median(each):.3f}" for each in figures if each)
 
-    print("\n| | Calm | Storm | |\n|---|--:|--:|---|")
-    rate, whole = "goodput_steps_per_second", "whole_seconds"
-    figure("**The whole run, s**", whole, f"ratio {calm.summary[whole] / storm.summary[whole]:.1%}")
-    goodput = storm.summary[rate] / calm.summary[rate]
-    figure("Steps a second that count", rate, f"goodput {goodput:.1%}")
+    def goodput(run: Outcome) -> float:
+        calm = mean(each.summary[RATE] for each in runs if each.title != "Storm")
+        return float(run.summary[RATE] / calm)
+
+    print()
+    row("", lambda run: run.title)
+    print("|---|" + "--:|" * len(runs) + "---|")
+    figure("**The whole run, s**", WHOLE)
+    figure("Steps a second that count, while all teams have work", RATE)
+    row("**Goodput**", lambda run: f"{goodput(run):.1%}", "over the calm runs' mean")
     if bound := bound_of(settings):
         steps = model_of(settings).steps
-        limits = {run: run.summary["members"] * steps / bound for run in (calm, storm)}
+        limits = {run: run.summary["members"] * steps / bound for run in runs}
         how = f"all steps at the bare program's {bound:.0f} a second"
         row("The limit, s", lambda run: f"{limits[run]:.1f}", how)
-        row("Run over limit", lambda run: f"{run.summary[whole] / limits[run]:.2f}")
-        row("Rate over the bound's", lambda run: f"{run.summary[rate] / bound:.0%}")
+        row("Run over limit", lambda run: f"{run.summary[WHOLE] / limits[run]:.2f}")
+        row("Rate over the bound's", lambda run: f"{run.summary[RATE] / bound:.0%}")
     else:
         row("The limit, s", lambda run: "none", lacks_bound(settings) or "it was not measured")
     heading("Half, 90% and the last of the machines, s from the launch")
     for name, title in PHASES.items():
         row(title, lambda run: ", ".join(f"{each:.1f}" for each in run.times.phase(name)))
-    figure("From the first idle group to the last step, s", "tail_seconds")
-    row(
-        "An epoch: median and slowest 1%, ms",
-        lambda run: f"{run.summary['median_us'] / 1000:.3g}, {run.summary['p99_us'] / 1000:.3g}",
-    )
+    figure("From the first idle team to the last step, s", "tail_seconds")
+    if all("p99_us" in run.summary for run in runs):
+        row(
+            "An epoch: median and slowest 1%, ms",
+            lambda run: ", ".join(
+                f"{run.summary[us] / 1000:.3g}" for us in ("median_us", "p99_us")
+            ),
+        )
     heading("Share of the cores up to the 90%, in %")
     for name, title in CORES.items():
         row(title, lambda run: f"{100 * run.times.core_shares()[name]:.1f}")
     heading("A rank's time up to the 90%, in %")
     for name, title in RANKS.items():
         row(title, lambda run: f"{100 * run.times.rank_shares()[name]:.1f}")
+    if not settings.mending:
+        heading("What the teams' time was lost to, while all had work, in %")
+        for name, title in LOST.items():
+            row(title, lambda run: f"{100 * run.lost_shares[name]:.1f}")
+        row(
+            "The rest of the gap to the calm rate",
+            lambda run: f"{100 * (1 - goodput(run) - sum(run.lost_shares.values())):.1f}",
+            "slower steps, and waits of teams that run",
+        )
     heading("Single figures")
+    row("Saves", lambda run: str(len(run.saves)))
     row("A typical save: its pause, and until it is safe, s", typical_save)
-    figure("Start-up, s", "start_up_seconds")
-    figure("Longest creation of a window, s", "longest_window_creation_seconds")
-    figure("Longest epoch, s", "longest_epoch_seconds")
-    figure("Longest wait between two steps, s", "longest_stall_seconds")
-    figure("Final gathering, s", "gathering_seconds")
-    print(f"\nWhy the last were last. Calm: {calm.times.why_last()}")
-    print(f"Storm: {storm.times.why_last()}")
+    for name, title in FIGURES.items():
+        figure(title, name)
+    print("\nWhy the last were last.")
+    for run in runs:
+        print(f"{run.title}: {run.times.why_last()}")
 
 
-def compare(settings: argparse.Namespace, calm: Outcome, storm: Outcome) -> bool:
-    print_table(settings, calm, storm)
+def print_losses(storm: Outcome) -> None:
+    def spread(seconds: list[float]) -> str:
+        return f"{min(seconds):.1f}, {median(seconds):.1f}, {max(seconds):.1f}" if seconds else ""
+
+    print("\n| Loss | Count | With teams | Until it is final | Until all its teams have restored |")
+    print("|---|--:|--:|--:|--:|")
+    for kind, count in sorted({(loss.kind, len(loss.hosts)) for loss in storm.losses}):
+        alike = [loss for loss in storm.losses if (loss.kind, len(loss.hosts)) == (kind, count)]
+        final = [loss.settled - loss.began for loss in alike if loss.settled]
+        restored = [seconds for loss in alike if (seconds := loss.until_all_compute())]
+        title = kind if count == 1 else f"{kind}, of {count} together"
+        print(
+            f"| {title} | {len(alike)} | {len(restored)} | {spread(final)} | {spread(restored)} |"
+        )
+    print("\nThose are the least, the median and the most seconds from the fault.")
+
+
+def compare(settings: argparse.Namespace) -> bool:
+    storm = Outcome(settings, "storm")
+    runs = [Outcome(settings, "calm"), storm]
+    if (settings.results / "calm-again").exists():
+        runs.append(Outcome(settings, "calm-again"))
+    print_table(settings, runs)
+    if storm.losses:
+        print_losses(storm)
     spares = settings.spare_machines / (settings.machines + settings.spare_machines)
     print(f"\nSpare machines were {spares:.1%} of all. The seed was {settings.seed}.")
-    print(f"Machines struck: {storm.struck.total()}.", end=" ")
-    print(f"Healthy machines lost: {storm.healthy_machines_lost}.", end=" ")
-    print(f"Healthy ranks lost: {storm.healthy_ranks_lost}.")
-    is_right: bool = calm.summary["answer"] == storm.summary["answer"]
-    print("The answers are", "the same," if is_right else "DIFFERENT,", end=" ")
-    print(f"and the statuses {calm.status} and {storm.status}.")
-    return is_right and not any(
-        run.status or run.healthy_machines_lost or run.healthy_ranks_lost for run in (calm, storm)
+    print(f"Machines struck: {storm.struck.total()}. Checkpoints lost: {storm.checkpoints_lost}.")
+    print(f"Healthy machines lost: {sum(run.healthy_machines_lost for run in runs)}.", end=" ")
+    print(f"Healthy ranks lost: {sum(run.healthy_ranks_lost for run in runs)}.", end=" ")
+    print(f"Healthy teams ended or moved: {sum(run.healthy_teams_ended for run in runs)}.")
+    # A second calm run may be shorter, since it only shows how the machines have drifted.
+    is_right = all(
+        run.summary["answer"] == storm.summary["answer"]
+        for run in runs
+        if run is runs[0] or run.summary["members"] == storm.summary["members"]
     )
+    print("The answers are", "the same," if is_right else "DIFFERENT,", end=" ")
+    print(f"and the statuses {', '.join(str(run.status) for run in runs)}.")
+    return is_right and all(run.is_clean() for run in runs)

@@ -11,33 +11,73 @@ import pytest
 STORM = Path(__file__).parents[2] / "bench/storm"
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_the_plan_strikes_only_hosts_that_are_up(monkeypatch, seed):
+@pytest.fixture
+def plan(monkeypatch):
     monkeypatch.syspath_prepend(STORM)
     from storm_plan import plan_strikes
 
-    sizes = {"machines": 32, "spare_machines": 4, "rack": 8}
-    strikes = plan_strikes(Namespace(seed=seed, interval=60, losses=100, slow_at=6, **sizes))
-    assert [strike.kind for strike in strikes[:11]] == ["kill", "silence", *["kill"] * 8, "silence"]
-    assert [strike.at for strike in strikes if strike.kind == "slow"] == [360]
-    assert sorted(strike.host for strike in strikes[:32]) == list(range(32))
+    usual = {"machines": 32, "spare_machines": 10, "rack": 8, "slow_at": 6, "losses": 200}
+    usual |= {"interval": 60, "away": 60, "time_limit": 1e6, "random": False, "only": None}
+    return lambda **settings: plan_strikes(Namespace(**usual | settings))
+
+
+def check_that_hosts_are_up(strikes):
     back_at = {}
     for strike in strikes:
         assert strike.at > back_at.get(strike.host, 0)
         back_at[strike.host] = strike.back_at
 
 
-def test_the_verdict_notices_a_healthy_rank_that_was_lost(mpi, tmp_path):
+@pytest.mark.parametrize("seed", range(3))
+def test_the_plan_strikes_only_hosts_that_are_up(plan, seed):
+    strikes = plan(seed=seed)
+    assert [strike.kind for strike in strikes[:11]] == ["kill", "silence", *["kill"] * 8, "silence"]
+    assert [strike.at for strike in strikes if strike.kind == "slow"] == [360]
+    assert sorted(strike.host for strike in strikes[:32]) == list(range(32))
+    check_that_hosts_are_up(strikes)
+
+
+def test_a_random_plan_has_the_same_rate_and_spares_some_hosts(plan):
+    strikes = plan(seed=1, random=True, interval=8, rack=0, slow_at=0, losses=1000)
+    assert strikes[-1].at / len(strikes) == pytest.approx(8, rel=0.1)
+    assert sum(strike.kind == "kill" for strike in strikes) == pytest.approx(500, rel=0.15)
+    check_that_hosts_are_up(strikes)
+    assert len(plan(seed=1, random=True, interval=0.1)) < 42  # all before the first is back
+
+
+def test_a_restart_is_charged_to_the_loss_that_caused_it(monkeypatch):
+    monkeypatch.syspath_prepend(STORM)
+    from storm_losses import losses_of
+
+    struck = [
+        {"loss": loss, "host": host, "kind": "kill", "time": 10 * loss}
+        for loss, host in enumerate("aba", 1)
+    ]
+    events = []
+    for attempt, each in enumerate(struck, 1):
+        time, team = each["time"], {"team": 0, "attempt": attempt, "hosts": ["a", "b"]}
+        events += [
+            {"event": "team_started", "time": time - 8, **team},
+            {**each, "event": "machine_crashed", "machine": attempt, "time": time + 0.5},
+            {"event": "team_ended", "time": time + 1, **team},
+            {"event": "restarted", "time": time + 2 + attempt, **team, "attempt": attempt + 1},
+        ]
+    assert [loss.until_all_compute() for loss in losses_of(struck, events)] == [3, 4, 5]
+
+
+@pytest.mark.parametrize("design", [[], ["--mending", "10"]], ids=["teams", "mending"])
+def test_the_verdict_notices_a_healthy_rank_that_was_lost(mpi, tmp_path, design):
     def storm(*options):
         command = [STORM / "storm.py", mpi.build, "--results", tmp_path, "--losses", "0", *options]
-        command += ["--machines", "3", "--spare-machines", "1", "--slots", "2"]
-        command += ["--save-every", "10", "--model", "--group 3 --steps 30 --tile 16 --members 4"]
+        command += ["--machines", "3", "--spare-machines", "1", "--slots", "2", *design]
+        command += ["--team-size", "3", "--model", "--steps 30 --tile 16 --members 4"]
         return subprocess.run(command, capture_output=True, text=True, timeout=60)
 
     done = storm()
     assert done.returncode == 0 and "The answers are the same" in done.stdout, done
     with (tmp_path / "storm/hosts/all/events").open("a") as events:
-        print(json.dumps({"event": "rank_failed", "rank": 1, "host": "unstruck"}), file=events)
+        failure = {"event": "rank_failed", "time": 0, "rank": 1, "host": "unstruck"}
+        print(json.dumps(failure), file=events)
     done = storm("--stages", "compare")
     assert done.returncode == 1 and "Healthy ranks lost: 1." in done.stdout, done
 
@@ -46,8 +86,16 @@ def test_hosts_that_share_no_folder_print_the_whole_table(mpi, network, tmp_path
     net, folder = network(16), tmp_path / "own"
     folder.mkdir()
     command = [STORM / "storm.py", mpi.build, "--results", folder / "results", "--losses", 0]
-    command += ["--machines", 16, "--spare-machines", 0, "--slots", 1, "--save-every", 10]
-    command += ["--model", "--group 16 --steps 30 --tile 16 --members 2", "--seed", 1]
+    command += [
+        "--machines",
+        16,
+        "--spare-machines",
+        0,
+        "--slots",
+        1,
+        "--mpiexec=--checkpoint-every 0",
+    ]
+    command += ["--model", "--steps 30 --tile 16 --members 2", "--seed", 1]
     command += ["--bound", "--warm-up 0.1 --seconds 1"]
     command += ["--key-file", net.key_file, "--hosts", *net.addresses]
     apart = "unshare", "--mount", "sh", "-c", 'mount -t tmpfs own "$0" && exec "$@"', folder
@@ -66,14 +114,30 @@ def test_hosts_that_share_no_folder_print_the_whole_table(mpi, network, tmp_path
     shares = titles[titles.index("Computing") : titles.index("Recovering") + 1]
     for run in 0, 1:
         assert sum(float(rows[title][run]) for title in shares) == pytest.approx(100, abs=1)
-    assert (
-        rows["Saving"][0] == "0.0" and rows["A typical save: its pause, and until it is safe, s"][1]
-    )
+    assert rows["A typical save: its pause, and until it is safe, s"][1]
+
+
+def test_hosts_strike_themselves_and_the_answer_stays(mpi, network, tmp_path):
+    """Its steps sleep, so the job outlasts both faults."""
+    net = network(6)
+    command = [STORM / "storm.py", mpi.build, "--results", tmp_path / "results", "--seed", 1]
+    command += ["--machines", 4, "--spare-machines", 2, "--slots", 1, "--team-size", 2]
+    command += ["--model", "--steps 100 --tile 16 --members 2 --sleep 100"]
+    command += ["--losses", 2, "--interval", 1, "--away", 6, "--time-limit", 100]
+    command += ["--stages", "calm", "storm", "gather", "compare"]
+    command += ["--key-file", net.key_file, "--hosts", *net.addresses]
+    hosts = [
+        mpi.spawn(*net.prefix(host), *command, "--self", address)
+        for host, address in enumerate(net.addresses)
+    ]
+    first, *_ = (host.wait(300).stdout for host in hosts)
+    assert "The answers are the same" in first and "Machines struck: 2." in first
+    assert "\n| kill | 1 | 1 |" in first and "\n| silence | 1 |" in first
 
 
 def test_a_run_that_does_not_end_meets_the_time_limit(mpi, tmp_path):
     command = [STORM / "storm.py", mpi.build, "--results", tmp_path, "--losses", 0]
     command += ["--machines", 2, "--spare-machines", 0, "--slots", 1, "--time-limit", 1]
-    command += ["--model", "--group 2 --steps 100000000 --tile 16"]
+    command += ["--team-size", 2, "--model", "--steps 100000000 --tile 16"]
     result = mpi.spawn(*command).wait(120, check=False)
     assert result.returncode == 1 and "reached --time-limit" in result.stderr
