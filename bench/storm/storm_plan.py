@@ -16,7 +16,7 @@ class Strike:
 
 
 class Hosts:
-    """Which hosts have ranks, given that the job fills the empty machine that it has had longest."""
+    """Which hosts have ranks, given that the job first fills its oldest empty machine."""
 
     def __init__(self, settings: argparse.Namespace) -> None:
         self.wanted = settings.machines

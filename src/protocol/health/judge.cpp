@@ -134,7 +134,8 @@ std::array<Symptom, 6> symptoms(const Evidence& evidence, Thousandths least_pack
 std::array<Lag::Loss, 3> losses_of_time(const Evidence& evidence, Thousandths least_packet_cost) {
   Slowness other = compare(kOtherWork, evidence, &Vitals::other_work);
   if (is_at_work(evidence))
-    other.typical = std::max<std::uint32_t>(other.typical, packet_cost(evidence, least_packet_cost));
+    other.typical =
+        std::max<std::uint32_t>(other.typical, packet_cost(evidence, least_packet_cost));
   return {{{compare(kQuota, evidence, &Vitals::quota), evidence.wants_all_cores},
            {compare(kStops, evidence, &Vitals::stops), true},
            {other, evidence.wants_all_cores}}};
