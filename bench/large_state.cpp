@@ -1,51 +1,15 @@
 // What saves of a large state cost when all of it changes: the pause, the time until they are safe,
 // a restore, and the peak memory of one machine over its ranks' state. Every restore is checked.
+// At the end, each rank puts as many bytes to the rank that is half the job away.
 // Usage: mpiexec -n N --machines M large_state [MiB for each rank] [saves] [noise|smooth|FILE]
-// A FILE has big-endian 8-byte numbers, as MITgcm's restart files do, and is repeated.
-#include <endian.h>
 #include <mpi-ext.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <bit>
-#include <cmath>
 #include <cstdio>
-#include <fstream>
-#include <random>
-#include <string>
-#include <vector>
+
+#include "fields.hpp"
 
 namespace {
-
-// Of the process that started this rank, which is its engine.
-double engine_peak_bytes() {
-  std::ifstream status("/proc/" + std::to_string(getppid()) + "/status");
-  for (std::string word; status >> word && word != "VmHWM:";) continue;
-  double kib = 0;
-  status >> kib;
-  return kib * 1024;
-}
-
-// Far longer than a codec looks back.
-std::vector<double> pattern_of(const std::string& kind) {
-  std::vector<double> values;
-  std::mt19937_64 random(std::random_device{}());
-  for (int i = 0; i < 1 << 20 && (kind == "noise" || kind == "smooth"); ++i) {
-    const auto [row, column] = std::div(i, 1024);
-    values.push_back(kind == "noise" ? std::bit_cast<double>(random() & ~(std::uint64_t{1} << 62))
-                                     : 2 + std::sin(column * 1e-3) * std::cos(row * 1e-3));
-  }
-  std::ifstream file(kind, std::ios::binary);
-  for (std::uint64_t word = 0; file.read(reinterpret_cast<char*>(&word), sizeof word);)
-    values.push_back(std::bit_cast<double>(be64toh(word)));
-  if (values.empty()) MPI_Abort(MPI_COMM_WORLD, 2);
-  return values;
-}
-
-void fill(std::vector<double>& state, const std::vector<double>& pattern, int step) {
-  for (std::size_t i = 0; i < state.size(); ++i)
-    state[i] = pattern[i % pattern.size()] * (1 + step * 1e-3);
-}
 
 template <class Action>
 double milliseconds(Action action) {
@@ -61,19 +25,21 @@ double milliseconds(Action action) {
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   int me = 0;
+  int ranks = 0;
   int neighbours = 0;
   MPI_Comm machine = MPI_COMM_NULL;
   MPI_Comm_rank(MPI_COMM_WORLD, &me);
+  MPI_Comm_size(MPI_COMM_WORLD, &ranks);
   MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &machine);
   MPI_Comm_size(machine, &neighbours);
   const auto bytes = static_cast<MPI_Aint>((argc > 1 ? std::stod(argv[1]) : 64) * (1 << 20));
   const int saves = argc > 2 ? std::stoi(argv[2]) : 4;
-  const std::vector<double> pattern = pattern_of(argc > 3 ? argv[3] : "noise");
+  const Fields fields(argc > 3 ? argv[3] : "noise", me);
   std::vector<double> state(bytes / sizeof(double));
   MPI_Win win = MPI_WIN_NULL;
   MPI_Win_create(state.data(), bytes, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &win);
   for (int step = 0; step < saves; ++step) {
-    fill(state, pattern, step);
+    fields.fill(state, step);
     MPI_Request request = MPI_REQUEST_NULL;
     const double pause = milliseconds([&] { MPIX_Win_icheckpoint(win, "state", step, &request); });
     const double rest = milliseconds([&] { MPI_Wait(&request, MPI_STATUS_IGNORE); });
@@ -81,15 +47,21 @@ int main(int argc, char** argv) {
     std::ranges::fill(state, 1);
     MPI_Count found = -1;
     const double restore = milliseconds([&] { MPIX_Win_restore(win, "state", &found); });
-    for (std::size_t i = 0; i < state.size(); ++i) {
-      if (state[i] != pattern[i % pattern.size()] * (1 + step * 1e-3)) MPI_Abort(MPI_COMM_WORLD, 1);
-    }
+    fields.check(state, step);
     if (me != 0) continue;
     std::printf(
         "save %d: pause %.0f ms, safe after %.0f, unchanged %.0f, restore %.0f; peak %.2f\n", step,
         pause, pause + rest, same, restore,
         1 + engine_peak_bytes() / static_cast<double>(neighbours * bytes));
   }
+  const std::vector<double> sent = state;
+  const double put = milliseconds([&] {
+    const int opposite = (me + ranks / 2) % ranks;
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, opposite, 0, win);
+    MPI_Put_c(sent.data(), bytes, MPI_BYTE, opposite, 0, bytes, MPI_BYTE, win);
+    MPI_Win_unlock(opposite, win);
+  });
+  if (me == 0) std::printf("a put: %.0f ms\n", put);
   MPI_Win_free(&win);
   MPI_Finalize();
 }
