@@ -1,7 +1,8 @@
-// How much saves delay short epochs. Even ranks put 8 bytes under a lock, once a millisecond, to the
-// rank that is half the job away. Odd ranks first rest, and then save in the background, one save
-// after another. They change their state only before that, so that the engines alone are at work.
-// Usage: mpiexec -n N --machines M beside_saves [MiB for each rank] [seconds] [noise|smooth|FILE]
+// How much saves delay short epochs. Even ranks put 8 bytes under a lock, once a millisecond, to
+// the rank that is half the job away. Odd ranks first rest, and then save in the background, one
+// save after another. They change their state only before that, so that the engines alone are at
+// work. Usage: mpiexec -n N --machines M beside_saves [MiB for each rank] [seconds]
+// [noise|smooth|FILE]
 #include <mpi-ext.h>
 
 #include <algorithm>
@@ -65,7 +66,7 @@ int main(int argc, char** argv) {
   const double seconds = argc > 2 ? std::stod(argv[2]) : 3;
   const Fields fields(argc > 3 ? argv[3] : "noise", me);
   std::array<MPI_Win, 2> windows{};
-  for (MPI_Count step = 0; MPI_Win& win : windows) {
+  for (MPI_Count step = 0; MPI_Win & win : windows) {
     const MPI_Aint size = saves ? bytes : 8;
     double* cells = nullptr;
     MPI_Win_allocate(size, 1, MPI_INFO_NULL, half, &cells, &win);

@@ -1,11 +1,12 @@
-// Teams with a large state, all of which changes at each step. A step takes a second, and is offered.
+// Teams with a large state, all of which changes at each step. A step takes a second, and is
+// offered.
 //
 //   mpiexec -n N --team-size K ... saving_teams $(date +%s.%N) MIB KIND STEPS [AFTER HOST]...
 //
 // The first argument is the instant of the launch, and the hosts' clocks must agree. AFTER seconds
 // later, the machine whose name ends with HOST crashes. A team that starts again checks what it has
-// restored, and prints the time since the last crash. Each team ends with its longest pause, and the
-// peak memory of its fullest machine over that machine's state.
+// restored, and prints the time since the last crash. Each team ends with its longest pause, and
+// the peak memory of its fullest machine over that machine's state.
 #include <mpi-ext.h>
 
 #include <array>

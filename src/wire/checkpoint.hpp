@@ -111,6 +111,7 @@ struct CheckpointFacts {
   std::uint32_t is_progress = 0;  // a save has a higher step than the last
   std::uint32_t rival = 0;        // the team, for kClaimed
   std::uint32_t rival_offers = 0;
+  std::uint64_t was_crowded = 0;  // a save found no memory while others had some, and may soon fit
 };
 
 // One rank's share of a call. The checkpoint store reads or writes its window until it gives a

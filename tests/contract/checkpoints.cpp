@@ -545,10 +545,10 @@ CASE(checkpoint_that_finds_no_memory_keeps_the_old_one) {
   CHECK_EQ(prlimit(getppid(), RLIMIT_AS, nullptr, &plenty), 0);
   const rlimit scarce{static_cast<rlim_t>(memory_kib(getppid(), "VmSize") + 24'000) * 1024,
                       plenty.rlim_max};
-  if (me == 2) CHECK_EQ(prlimit(getppid(), RLIMIT_AS, &scarce, nullptr), 0);
+  if (me != 0) CHECK_EQ(prlimit(getppid(), RLIMIT_AS, &scarce, nullptr), 0);
   CHECK_CLASS(model.save(3), MPI_ERR_NO_MEM);
   CHECK_EQ(model.restore(), 0);
-  if (me == 2) CHECK_EQ(prlimit(getppid(), RLIMIT_AS, &plenty, nullptr), 0);
+  CHECK_EQ(prlimit(getppid(), RLIMIT_AS, &plenty, nullptr), 0);
   CHECK_MPI(model.save(3));
   CHECK_EQ(model.restore(), 3);
 }

@@ -1,8 +1,7 @@
 // Which offers are saved, and what the others cost.
-#include <sys/resource.h>
-
 #include <algorithm>
 
+#include "state/engine_limit.hpp"
 #include "state/model.hpp"
 using namespace test;
 
@@ -11,12 +10,6 @@ namespace {
 bool at_any_rank(bool holds) {
   CHECK_MPI(MPI_Allreduce(MPI_IN_PLACE, &holds, 1, MPI_CXX_BOOL, MPI_LOR, MPI_COMM_WORLD));
   return holds;
-}
-
-// Leaves this rank's engine that much for copies, beyond the 32 MiB that it never takes.
-void limit_engine(rlim_t mib) {
-  const rlimit limit{(memory_kib(getppid(), "VmData") << 10) + ((32 + mib) << 20), RLIM_INFINITY};
-  CHECK(prlimit(getppid(), RLIMIT_DATA, &limit, nullptr) == 0);
 }
 
 }  // namespace

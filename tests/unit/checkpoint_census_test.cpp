@@ -103,11 +103,12 @@ TEST(CheckpointCensus, NeverFinishesASaveThatWasRefused) {
     const std::set<MachineId> lost = listers_of(story);
     if (lost.contains(0) || lost.contains(6)) continue;
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
-    story.limit_memory(6, story.memory(6));
+    for (MachineId id = 1; id < kMachines; ++id) story.limit_memory(id, story.memory(id));
     for (const ModelCall& save = story.save(2); save.outcome != Outcome::kNoMemory;)
       ASSERT_TRUE(story.step());
     story.crash(6);
     for (const MachineId machine : lost) story.crash(machine);
+    for (MachineId id = 1; id < kMachines; ++id) story.limit_memory(id, 1 << 20);
     ASSERT_EQ(story.settled_step(), 1);
     ++tried;
   }

@@ -207,8 +207,8 @@ TEST(CheckpointStores, OutliveAQuarterOfTheMachinesInARunAfterEarlierLosses) {
 }
 
 TEST(CheckpointStores, KeepTheOldCheckpointWhenMemoryIsShort) {
-  for (MachineId scarce : {0, 2}) {
-    Story story(scarce, 4, 2, {70'000, 70'000});
+  for (MachineId scarce : {0, 1}) {
+    Story story(scarce, 2, 2, {70'000, 70'000});
     story.is_incompressible = true;  // or the second save would fit
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
     story.limit_memory(scarce, story.memory(scarce) + 100'000);

@@ -60,6 +60,14 @@ std::byte* CheckpointWorld::enqueue(const wire::Header& header) {
   return wire::start_record(record.extend(wire::record_bytes(header.body_bytes)), header);
 }
 
+Room& CheckpointWorld::room(MachineId machine) {
+  const auto has_room = [=, this](std::int64_t bytes) {
+    return bytes <= limits_[machine] - used_[machine];
+  };
+  const auto in_use = [=, this] { return used_[machine]; };
+  return rooms_.try_emplace(machine, has_room, in_use, least_claimed).first->second;
+}
+
 Block CheckpointWorld::allocate(MachineId machine, std::size_t bytes) {
   const auto size = static_cast<std::int64_t>(bytes);
   std::int64_t& used = used_[machine];
@@ -232,7 +240,7 @@ void CheckpointWorld::offer_moves(ModelCall& call, std::vector<Action>& actions)
            .members = static_cast<std::uint32_t>(call.members.size()),
            .step = call.step,
            .in_background = call.in_background,
-           .name = name,
+           .name = call.own_name.value_or(name),
            .excerpt = call.excerpt},
           {member.window, std::ssize(member.window->bytes)});
     });

@@ -43,6 +43,7 @@ struct ModelCall {
   std::vector<Member> members;
   Excerpt excerpt;  // of each member
   bool in_background = false;
+  std::optional<Name> own_name;  // in place of the world's
   bool revoked = false;
   Outcome outcome = Outcome::kNone;  // once the survivors have agreed
 };
@@ -107,6 +108,7 @@ class CheckpointWorld {
   bool has_slow_paths = true;
   // At some step once the stores allow it.
   bool writes_off_failures = std::getenv("TEST_WRITING_OFF") != nullptr;
+  std::int64_t least_claimed = kLargestSegment;  // before the first call: see Room
   std::int64_t records = 0;
   std::int64_t bytes_between_machines = 0;
   std::set<MachineId> receivers;  // of records
@@ -133,6 +135,7 @@ class CheckpointWorld {
     void tell(Rank own, const wire::CheckpointResult& result) override;
     Time shared_time() override { return world.now_; }
     Block allocate(std::size_t bytes) override { return world.allocate(machine, bytes); }
+    Room& room() override { return world.room(machine); }
     SendQueue& send_queue() override { return world.send_queues_[machine]; }
     Disk* disk() override { return world.disks_.empty() ? nullptr : &world.disks_[machine]; }
     void run_in_store(Action action) override { handed_over.push_back(std::move(action)); }
@@ -150,6 +153,7 @@ class CheckpointWorld {
   };
 
   std::byte* enqueue(const wire::Header& header);
+  Room& room(MachineId machine);
   Block allocate(MachineId machine, std::size_t bytes);
   void offer_disk_work(std::vector<Action>& actions, std::vector<Action>& slow);
   bool is_slow(Rank from, Rank to) const;
@@ -180,6 +184,7 @@ class CheckpointWorld {
   std::vector<bool> killed_;
   std::deque<ModelDisk> disks_;  // none without a folder
   std::map<MachineId, SendQueue> send_queues_;
+  std::map<MachineId, Room> rooms_;
   std::deque<Node> nodes_;
   std::map<std::pair<Rank, Rank>, std::deque<Buffer>> queues_;
   std::list<ModelCall> calls_;

@@ -70,6 +70,11 @@ std::size_t BlockPool::spare_bytes() {
   return spare_bytes_;
 }
 
+std::size_t BlockPool::used_bytes() {
+  const std::lock_guard lock(mutex_);
+  return used_bytes_;
+}
+
 bool BlockPool::may_have_room(std::size_t bytes) {
   std::unique_lock lock(mutex_);
   const bool was_short = short_at_ && now_ - *short_at_ < timing::kBlocksKeptInBackground &&

@@ -26,6 +26,7 @@ class BlockPool : public std::enable_shared_from_this<BlockPool> {
   // Returns its size, or 0 if there is none.
   std::size_t free_spare();
   std::size_t spare_bytes();
+  std::size_t used_bytes();
   // False if memory has lately run short, and neither it nor anybody else has freed `bytes` since.
   bool may_have_room(std::size_t bytes);
   void note_background_save();

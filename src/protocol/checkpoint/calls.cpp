@@ -58,6 +58,7 @@ void Calls::receive(const Result& note) {
   call.join.facts = result.facts;
   call.memory.reset();
   call.captured.reset();
+  call.claim.reset();
   if (call.join.task == Task::kSave) {
     post_.host.save_ended({call.join.rank, call.name, result, post_.now - call.began,
                            call.join.member == 0, call.is_offered});
@@ -65,12 +66,19 @@ void Calls::receive(const Result& note) {
   post_.host.tell(call.join.rank, result);
 }
 
-void Calls::note_captured(CallId id, Image copy) {
+void Calls::note_captured(CallId id, Image copy, std::shared_ptr<Claim> claim) {
   Call& call = calls_.at(id);
   call.memory.reset();
   call.captured = std::move(copy);
+  call.claim = std::move(claim);
   call.join.facts.pause_ns = std::max<std::int64_t>((post_.now - call.began).count(), 1);
   post_.host.tell(call.join.rank, {id, call.join.step, Outcome::kCaptured});
+  join(call);
+}
+
+void Calls::go_on_uncaptured(CallId id) {
+  Call& call = calls_.at(id);
+  call.join.facts.pause_ns = Time::max().count();
   join(call);
 }
 

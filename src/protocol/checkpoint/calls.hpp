@@ -22,7 +22,9 @@ class Calls {
   // The same, for a window that has room for that stretch of a segment.
   Memory* memory_for(CallId id, const Stretch& stretch) const;
   // Gives the window back to the program.
-  void note_captured(CallId id, Image copy);
+  void note_captured(CallId id, Image copy, std::shared_ptr<Claim> claim);
+  // For want of memory, the rank waits until the save is over.
+  void go_on_uncaptured(CallId id);
   // Null unless it has been captured and has no result yet.
   const Image* captured(CallId id, std::int64_t size) const;
   // Ends a call that has not been joined yet, for every member.
@@ -36,6 +38,7 @@ class Calls {
     Join join;
     std::shared_ptr<Memory> memory;
     std::optional<Image> captured;
+    std::shared_ptr<Claim> claim;  // for that
     std::optional<Term> joined_in;
     Time began{};
     bool written = false;

@@ -147,6 +147,7 @@ void Copies::keep_only(Slot& slot, Serial copy) {
   }
   slot.draft.reset();
   slot.drafted = slot.call = 0;
+  slot.shortage = {};
   if (slot.settled == copy) return;
   slot.merging.reset();
   slot.image = {};
@@ -159,9 +160,24 @@ void Copies::start_draft(Slot& slot, const Order& order) {
   slot.complete = false;
 }
 
+Shortage Copies::shortage_of(const Name& name) {
+  return post_.host.room().has_rival(name) ? Shortage::kBesideRivals : Shortage::kLasting;
+}
+
+void Copies::empty_draft(const Name& name, Slot& slot) {
+  slot.draft = slot.draft->fresh_start();
+  slot.shortage = shortage_of(name);
+}
+
 void Copies::answer(const Duty& duty, Outcome outcome, bool source_failed) {
-  post_.send(duty.registrar, duty.name,
-             Answer{duty.order.serial, duty.order.segment, outcome, source_failed});
+  post_.send(
+      duty.registrar, duty.name,
+      Answer{.serial = duty.order.serial,
+             .segment = duty.order.segment,
+             .outcome = outcome,
+             .source_failed = source_failed,
+             .shortage = outcome == Outcome::kNoMemory ? shortage_of(duty.name) : Shortage::kNone,
+             .source_shortage = duty.source_shortage});
 }
 
 void Copies::machines_changed() {

@@ -43,7 +43,8 @@ class Copies {
     Serial drafted = 0;
     std::optional<Draft> draft;
     bool complete = false;
-    CallId call = 0;  // whose window fills the draft, if it is this store's own
+    Shortage shortage{};  // if the draft stays empty, and its rank's window is passed on
+    CallId call = 0;      // whose window fills the draft, if it is this store's own
     std::uint64_t reach = 0;
     Listing listing;
     Listing next;
@@ -54,6 +55,7 @@ class Copies {
     SaveId unwritten;          // counted in Disk::awaited
     std::int64_t to_free = 0;  // bytes of spare blocks that its saves will not use again
 
+    bool passes_on() const { return shortage != Shortage::kNone; }
     bool has_whole_draft() const { return draft && complete; }
     bool is_sure() const { return was_sure && !has_whole_draft(); }
     std::int64_t settled_size() const { return merging ? merging->size() : image.size; }
@@ -65,6 +67,7 @@ class Copies {
     StoreId registrar;
     Order order;
     std::uint32_t uncredited = 0;
+    Shortage source_shortage{};
   };
 
   struct Outflow {
@@ -75,12 +78,16 @@ class Copies {
     std::int64_t credit = 0;
     std::optional<Duty> duty;                // instead of a receiver, to complete a draft
     const SendQueue::Entry* turn = nullptr;  // if it needs one
+    bool has_begun = false;
+    std::int64_t to_come = 0;  // for its first Piece
+    Encoder encoder;           // of a window that it passes on
 
     bool may_send() const { return credit > 0 && (turn == nullptr || turn->may_send); }
   };
 
   struct Capture {
     CallId call = 0;
+    Name name;
     Image base;
     std::optional<Draft> draft;
   };
@@ -93,6 +100,8 @@ class Copies {
   void erase_if_empty(const Key& key);
   void keep_only(Slot& slot, Serial copy);
   void start_draft(Slot& slot, const Order& order);
+  Shortage shortage_of(const Name& name);
+  void empty_draft(const Name& name, Slot& slot);
   void answer(const Duty& duty, Outcome outcome, bool source_failed = false);
 
   // captures.cpp
@@ -104,11 +113,16 @@ class Copies {
   void start_inflow(const Duty& duty);
   Inflow find_inflow(StoreId from, const Name& name, Serial serial, std::uint64_t segment);
   Draft* draft_for(const Duty& inflow);
+  Outcome take(const Duty& inflow, const Piece& piece, Bytes packed);
   Outcome take(const Duty& inflow, Bytes packed_changes);
   Outcome take(const Duty& inflow, std::int64_t offset, const Coded& piece, Effort& allowance);
   void end_inflow(Inflow inflow, Outcome outcome, bool source_failed = false);
   void end_unwanted_inflows();
   void give_up_turn(Outflow& outflow);
+  bool claim_for(const Name& name, Draft& draft, Memory& window, Effort& allowance);
+  void begin_outflow(Outflow& outflow, Slot& slot, Memory* window, Effort& allowance);
+  Outcome pass_on(Outflow& outflow, const Slot& slot, Memory& window, const Run& piece,
+                  Effort& allowance);
   Outcome read_piece(Memory& window, Draft& draft, Effort& allowance);
   Outcome send_piece(Outflow& outflow, Effort& allowance);
   void send(Outflow& outflow, Piece note, const Changes& changes, Effort& allowance);

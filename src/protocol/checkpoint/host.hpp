@@ -32,6 +32,7 @@ struct EndedSave {
 class BlockPool;
 class Disk;
 class Pacer;
+class Room;
 class SendQueue;
 
 class Host {
@@ -47,6 +48,7 @@ class Host {
   virtual void note_background_save() {}
   // Null if it keeps no spare blocks.
   virtual std::shared_ptr<BlockPool> pool() { return nullptr; }
+  virtual Room& room() = 0;
   virtual SendQueue& send_queue() = 0;
   // The question is settled once this machine is known not to have been expelled when it was asked.
   // A tick follows.

@@ -135,6 +135,7 @@ Outcome Draft::add(std::int64_t offset, const Coded& piece, const Allocate& allo
   entry.is_set = true;
   entry.is_dense = is_dense;
   stored_ += bytes;
+  if (claim) claim->use(bytes);
   reached_ = end;
   return Outcome::kNone;
 }
@@ -155,11 +156,24 @@ Outcome Draft::log(const Changes& changes, const Allocate& allocate, Effort& all
     std::byte* place = make_room(log_, bytes, 4 * std::max(last, aligned(bytes)), allocate);
     if (place == nullptr) return Outcome::kNoMemory;
     changes.pack(place);
+    logged_bytes_ += aligned(bytes);
+    if (claim) claim->use(aligned(bytes));
     Bytes packed(place, bytes);
     logged_.push_back(Changes::unpack(packed, size()).value());
   }
   reached_ = changes.offset() + fresh_.length_at(changes.offset());
   return Outcome::kNone;
+}
+
+Draft Draft::fresh_start() const {
+  Draft other(size(), base_);
+  other.may_log_ = may_log_;
+  return other;
+}
+
+void Draft::finish() {
+  reached_ = size();
+  if (claim) claim->use_up();
 }
 
 Coded Draft::at(std::int64_t offset) const {

@@ -4,6 +4,7 @@
 #include "protocol/checkpoint/changes.hpp"
 #include "protocol/checkpoint/codec.hpp"
 #include "protocol/checkpoint/post.hpp"
+#include "protocol/checkpoint/room.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
@@ -68,11 +69,18 @@ class Draft {
   const Changes* logged(std::int64_t offset) const;
   bool is_dense(std::int64_t offset) const { return fresh_.entry(offset).is_dense; }
 
-  void finish() { reached_ = size(); }
+  // One that would take the same pieces in the same way.
+  Draft fresh_start() const;
+  // The bytes that its pieces and its log take.
+  std::int64_t stored() const { return stored_ + logged_bytes_; }
+
+  void finish();
   // Before any change is added: none will be logged, so that share() can be used.
   void write_afresh() { may_log_ = false; }
   // The finished copy, in pages that then stay as they are.
   Image share() const;
+
+  std::shared_ptr<Claim> claim;  // if any. It shrinks as the draft grows
 
   // Makes `image`, which is the base if there is one, the finished copy. Returns whether it has.
   bool merge(Image& image, const Allocate& allocate, Effort& allowance);
@@ -90,6 +98,7 @@ class Draft {
   std::vector<Patch> patches_;
   std::int64_t reached_ = 0;
   std::int64_t stored_ = 0;  // bytes in the fresh pages
+  std::int64_t logged_bytes_ = 0;
   bool may_log_ = true;
   std::vector<Image::Page> log_;
   std::vector<Changes> logged_;  // in those pages, in ascending order

@@ -164,6 +164,9 @@ struct Order {
   bool is_for_window() const { return verb == Verb::kFetch || verb == Verb::kCompare; }
 };
 
+// Why a store has no memory for a draft: see Room.
+enum class Shortage : std::uint32_t { kNone, kLasting, kBesideRivals };
+
 struct Answer {
   static constexpr Topic kTopic = Topic::kAnswer;
   Serial serial = 0;
@@ -171,6 +174,8 @@ struct Answer {
   Outcome outcome{};
   std::uint32_t source_failed = 0;  // its machine
   std::int32_t file_error = 0;      // the code of a FileError
+  Shortage shortage{};              // of the store that answers
+  Shortage source_shortage{};       // as in Last
 };
 
 // Tells a new registrar of a copy, which it may not know of and would then never free.
@@ -304,6 +309,7 @@ struct Piece {
   Code code{};
   std::int64_t offset = 0;
   std::uint64_t checksum = 0;  // of what follows, if that is compressed
+  std::int64_t to_come = 0;    // in the first of a large segment: the least that the copy will take
 };
 
 struct Last {
@@ -311,6 +317,8 @@ struct Last {
   Serial serial = 0;
   std::uint32_t segment = 0;
   Outcome outcome{};
+  Shortage shortage{};  // that kept the sender from copying its rank's window
+  std::uint32_t unused = 0;
 };
 
 // From a registrar to the cataloguer of that term. It gets a Reply, unless a later one has come.

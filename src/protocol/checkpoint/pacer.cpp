@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/scramble.hpp"
+
 namespace tidelock::protocol::checkpoint {
 namespace {
 
@@ -22,6 +24,7 @@ constexpr Time kPlaceKeptFor = 5s;  // in the line for memory
 constexpr Time kLapsesAfter = 3s;   // beyond two gaps between meetings
 constexpr Time kUnknownGap = 300s;
 constexpr std::size_t kMostNames = 256;  // of a rank, before lapsed ones are forgotten
+constexpr Time kLongestWay = 120s;       // that a save gives to others
 constexpr Time kNever = 1000h;
 // The cost of a first save is guessed.
 constexpr Seconds kPerSave = 2ms;
@@ -90,6 +93,7 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
   if (!std::exchange(saver.offers, true) && is_over_) ask(saver);
   if (note_meeting(saver, name, now).is_asked) return std::nullopt;
   if (is_over_) return kNever;
+  if (saver.ways_given > 0 && fixed_ != 0s) return 1s;
   if (fixed_ >= 0s) return fixed_;
   const Seconds age = now - began_;
   const double exposure = static_cast<double>(std::clamp<std::size_t>(offer.machines, 1, live_)) /
@@ -111,14 +115,16 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
 
 // Room is kept for groups that have waited longer, and none waits for itself. Each save here is
 // taken to bring as much from another machine.
-bool Pacer::reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer, Time now) {
+bool Pacer::reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer, Time now,
+                    bool has_drafts) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
+  if (saver.ways_given > 0 && now < saver.not_before) return false;
   saver.group = group;
   saver.reserved =
       2 * static_cast<std::size_t>(std::clamp<std::int64_t>(offer.bytes, 1, INT64_MAX >> 16));
   std::size_t all = 0;
-  bool has_rival = false;
+  bool has_rival = has_drafts;
   bool has_begun = false;
   for (const auto& [its_rank, each] : savers_) {
     all += each.reserved;
@@ -159,16 +165,27 @@ void Pacer::note_work(Rank rank, Time spent) {
   if (const auto found = savers_.find(rank); found != savers_.end()) found->second.work += spent;
 }
 
-void Pacer::save_ended(Rank rank, bool is_done, const wire::CheckpointName& name) {
+void Pacer::save_ended(Rank rank, bool is_done, const wire::CheckpointName& name,
+                       bool has_given_way) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
   saver.reserved = 0;
+  if (!has_given_way) saver.ways_given = 0;
   const auto series = std::ranges::find(saver.series, name, &Series::name);
   const bool has_answered =
       series != saver.series.end() && std::exchange(series->is_answering, false);
   if (!is_done) return;
   saver.last_work = saver.work;
   if (has_answered) saver.is_asked = series->is_asked = false;
+}
+
+// Every machine of the group draws the same share of a range that doubles.
+void Pacer::give_way(Rank rank, ContextId call, Time spent, Time now) {
+  const std::lock_guard lock(mutex_);
+  Saver& saver = savers_[rank];
+  const Time range =
+      std::min(std::max<Time>(spent, 1s) * (1 << std::min(saver.ways_given++, 8)), kLongestWay);
+  saver.not_before = now + range / 1000 * static_cast<int>(scramble(call) % 1000);
 }
 
 void Pacer::rank_ended(Rank rank) {

@@ -43,13 +43,17 @@ class Pacer {
   std::optional<Time> advise(Rank rank, const wire::CheckpointOffer& offer, Time now,
                              const wire::CheckpointName& name = {});
   // Whether it is the turn of that group's save. The rank then has it until release() or its
-  // result.
-  bool reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer, Time now);
+  // result. `has_drafts` says that other saves or repairs have memory here.
+  bool reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer, Time now,
+               bool has_drafts = false);
   void release(Rank rank);
   void save_began(Rank rank, const wire::CheckpointName& name = {});
   // The engine has spent this on the rank's store, while the rank was not waiting for it.
   void note_work(Rank rank, Time spent);
-  void save_ended(Rank rank, bool is_done, const wire::CheckpointName& name = {});
+  void save_ended(Rank rank, bool is_done, const wire::CheckpointName& name = {},
+                  bool has_given_way = false);
+  // That save, which took `spent`, has given way to others for memory. It is soon tried again.
+  void give_way(Rank rank, ContextId call, Time spent, Time now);
   void rank_ended(Rank rank);
 
   bool offers(Rank rank);
@@ -87,6 +91,8 @@ class Pacer {
     ContextId group = 0;
     std::uint64_t bytes = 0;  // that it last offered
     std::size_t reserved = 0;
+    int ways_given = 0;  // in a row
+    Time not_before{};
     Time work{};       // for the save that is under way
     Time last_work{};  // for the last that was done
   };

@@ -136,6 +136,10 @@ void Registrar::receive(StoreId from, const Answer& answer) {
   if (answer.serial != round_) return;
   const auto given = awaited_.extract({from, answer.segment});
   if (!given) return;
+  if (phase_ == Phase::kSaving && given.mapped().verb == Order::Verb::kCopy &&
+      note_saved_copy(from, given.mapped(), answer)) {
+    return;
+  }
   if (answer.outcome != Outcome::kDone) return note_failure(from, given.mapped(), answer);
   sure_.erase(given.key());
   if (answer.segment >= list_.segments.size()) return;

@@ -4,9 +4,9 @@
 // again, except for drops that have been decided. A machine that is established ahead of a living
 // registrar has been its successor, and takes over in the same way.
 //
-// registrar.cpp follows calls, failures and successors. rounds.cpp saves, drops and copies again.
-// restores.cpp restores and reads. disk_rounds.cpp writes, syncs and loads. census.cpp makes a lost
-// list again. recording.cpp tells the recorders.
+// registrar.cpp follows calls, failures and successors. rounds.cpp drops and copies again.
+// saves.cpp saves. restores.cpp restores and reads. disk_rounds.cpp writes, syncs and loads.
+// census.cpp makes a lost list again. recording.cpp tells the recorders.
 #pragma once
 
 #include "protocol/checkpoint/term_state.hpp"
@@ -81,10 +81,6 @@ class Registrar : TermState {
   std::set<Holder> holders() const;
   void unsettle_all() { unsettled_.merge(holders()); }
   void settle(Phase phase);
-  void start_save(const Call& call);
-  void continue_save();
-  void refuse_save(Outcome outcome);
-  std::optional<StoreId> holder_of_base(std::uint32_t segment);
   void order_copy(std::uint32_t segment, Copy source, StoreId partner, std::optional<StoreId> last,
                   bool is_awaited = false);
   bool has_better_source(StoreId member, const Order& fetch) const;
@@ -98,6 +94,17 @@ class Registrar : TermState {
   void put_repair_off();
   void finish_repair();
   void note_failure(StoreId store, const Order& order, const Answer& answer);
+
+  // saves.cpp
+  void start_save(const Call& call);
+  void refuse_save(Outcome outcome);
+  std::optional<StoreId> holder_of_base(std::uint32_t segment);
+  std::optional<StoreId> partner_with_room(StoreId first, std::uint32_t segment) const;
+  bool place_copy(std::uint32_t segment);
+  bool note_saved_copy(StoreId store, const Order& order, const Answer& answer);
+  void lack_memory();
+  void start_save_again(Time wait);
+  void continue_save();
 
   // restores.cpp
   void note_facts(Call& call) const;

@@ -1,4 +1,4 @@
-// The rounds of orders by which a registrar saves, drops and copies again. A round ends
+// The rounds of orders by which a registrar serves calls, drops and copies again. A round ends
 // when each order is answered or its store has failed. The next then orders whatever is still
 // lacking.
 #include "protocol/checkpoint/registrar.hpp"
@@ -84,6 +84,7 @@ bool Registrar::start_something() {
   const bool is_put_off = !queue_.empty() && queue_.front() == ahead_of_repair_;
   if (review_at_ && *review_at_ <= post_.now && !is_put_off && review()) return true;
   if (follow_up_on_disk()) return true;
+  if (waits_for_review_ && !is_put_off) return false;
   for (; !queue_.empty() && serving_ == 0; queue_.pop_front()) {
     const auto found = calls_.find(queue_.front());
     if (found != calls_.end() && found->second.outcome == Outcome::kNone) serving_ = found->first;
@@ -167,6 +168,7 @@ void Registrar::drop_from_memory() {
 // Returns whether it has started on something.
 bool Registrar::review() {
   review_at_.reset();
+  waits_for_review_ = false;
   if (list_.segments.empty()) return false;
   const int copies = list_.surviving(post_);
   if (!is_fresh_from_disk_ || copies == 0) announce(copies);
@@ -284,71 +286,6 @@ void Registrar::pass_over_silent_holders() {
     if (phase_ == Phase::kSaving) sure_.insert(each.first);
     return true;
   });
-}
-
-void Registrar::start_save(const Call& call) {
-  start_round(Phase::kSaving);
-  next_ = {.step = call.step, .edition = round_};
-  if (post_.disk != nullptr) next_.save = {post_.disk->job, round_};
-  done_.assign(call.size, false);
-  full_.clear();
-  sure_ = holders();
-  for (const auto& [i, member] : call.members)
-    next_.segments.push_back({member.size, {Copy{round_, member.store}}});
-  for (const auto& [i, member] : call.members) {
-    const bool has_base = listed(member.store, i) != 0 && list_.segments[i].size == member.size;
-    order(member.store,
-          {.verb = Verb::kBegin, .segment = i, .size = member.size, .changes_only = has_base});
-  }
-}
-
-// A census finishes a save whose drafts it finds, so they go before any member hears of the
-// failure.
-void Registrar::refuse_save(Outcome outcome) {
-  refusal_ = outcome;
-  awaited_.clear();
-  settle(Phase::kRefusing);
-}
-
-// If the last checkpoint has a copy at the member, the holder of its other copy needs only the
-// changes.
-std::optional<StoreId> Registrar::holder_of_base(std::uint32_t segment) {
-  const auto& [size, copies] = next_.segments[segment];
-  const StoreId member = copies[0].store;
-  if (listed(member, segment) == 0 || list_.segments[segment].size != size) return std::nullopt;
-  const Copy& other = list_.segments[segment].other_than(member);
-  return other.survives(post_) ? std::optional(other.store) : std::nullopt;
-}
-
-void Registrar::continue_save() {
-  start_round(Phase::kSaving);
-  for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
-    auto& [size, copies] = next_.segments[i];
-    if (copies[1].survives(post_) || done_[i]) continue;
-    const StoreId member = copies[0].store;
-    const std::optional<StoreId> last = holder_of_base(i);
-    if (last && (!full_.empty() || !has_better_partner(i, member, *last))) {
-      order_copy(i, copies[0], *last, last);
-    } else if (const auto partner = post_.layout.partner(name_, member, i)) {
-      order_copy(i, copies[0], *partner, last);
-    } else {
-      done_[i] = true;
-      copies[1] = {};
-      order(member, {.verb = Verb::kComplete, .segment = i, .source_copy = copies[0].serial});
-    }
-  }
-  if (!awaited_.empty() || doubt_the_rest()) return;
-  point("committing_save");
-  next_.saved_at = post_.now;
-  Call& call = calls_.at(serving_);
-  call.facts.is_progress = list_.blank() || next_.step > list_.step;
-  commit(std::exchange(next_, {}));
-  note_facts(call);
-  if (is_unwritten()) record(0);
-  announced_ = list_.surviving(post_);
-  ahead_of_repair_ = 0;
-  review_at_ = post_.now;
-  phase_ = Phase::kCommitting;
 }
 
 // `last` has the second copy so far.
@@ -483,8 +420,8 @@ void Registrar::note_failure(StoreId store, const Order& order, const Answer& an
     review_at_ = std::max(review_at_.value_or(post_.now), post_.now);
   };
   const bool source_lacks_it = answer.outcome == Outcome::kMissing;
-  const bool is_full = order.verb == Verb::kCopy && answer.outcome == Outcome::kNoMemory;
-  if (is_full) full_.insert(store.machine);
+  if (order.verb == Verb::kCopy && answer.outcome == Outcome::kNoMemory)
+    full_.insert(store.machine);
   if (order.verb == Verb::kSettle) {
     strike(store, list_);
   } else if (order.verb == Verb::kWrite || order.verb == Verb::kWriteNow) {
@@ -496,12 +433,15 @@ void Registrar::note_failure(StoreId store, const Order& order, const Answer& an
     strike(store, next_);
     if (source_lacks_it) strike(order.source, next_);
     if (source_lacks_it) strike(order.source, list_);
-    if (!source_lacks_it) review_at_ = post_.now + timing::kCopyAgainAfter;
-  } else if (is_full && holder_of_base(order.segment).value_or(store) != store) {
-    strike(store, next_);  // it was to move there, and stays where it is
+    // One that is full is passed over next time, so others can be tried at once.
+    if (!source_lacks_it && answer.outcome != Outcome::kNoMemory)
+      review_at_ = post_.now + timing::kCopyAgainAfter;
   } else if (phase_ == Phase::kFetching && source_lacks_it) {
     strike(order.source, list_);
     done_[order.segment] = false;
+  } else if (phase_ == Phase::kSaving && answer.outcome == Outcome::kNoMemory) {
+    had_rival_ |= answer.shortage == Shortage::kBesideRivals;
+    lack_memory();
   } else if (phase_ == Phase::kSaving && !source_lacks_it &&
              answer.outcome != Outcome::kAbandoned) {
     refuse_save(answer.outcome);

@@ -27,6 +27,7 @@ class TermState {
     std::set<StoreId> present;  // those that have neither left nor failed
     Outcome outcome = Outcome::kNone;
     Facts facts;
+    int waits = 0;  // of a save, for memory
   };
 
   // What the last round was for.
@@ -103,6 +104,10 @@ class TermState {
   std::vector<bool> done_;     // segments that are fetched, or that are complete without a partner
   bool is_comparing_ = false;  // a restore, which has yet to write
   std::set<Holder> sure_;      // of copies that `next_` does not list, and not yet in doubt
+
+  std::set<std::uint32_t> refused_;  // segments whose last partner has no memory for this save
+  bool had_rival_ = false;           // see Facts
+  bool waits_for_review_ = false;    // before it serves the next call
 
   std::optional<Recording> recording_;
   std::map<StoreId, Notice> told_;  // recorders that await a save on disk

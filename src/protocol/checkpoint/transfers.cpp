@@ -1,4 +1,7 @@
 // How segments move: from a window or a copy, to another store's draft or to its window.
+#include <cmath>
+
+#include "base/scramble.hpp"
 #include "protocol/checkpoint/copies.hpp"
 #include "protocol/disk/checksum.hpp"
 
@@ -64,6 +67,32 @@ std::optional<Changes> few_changes(const Coded& now, const Coded& before, const 
   return changes.packed_bytes() < now.bytes.size() ? std::optional(changes) : std::nullopt;
 }
 
+// The bytes that the draft will take at the least, judging by a few pieces. It is exact if they are
+// all alike.
+std::int64_t estimate(Draft trial, Memory& window, Effort& allowance) {
+  const std::int64_t pieces = trial.size() / kPieceBytes;
+  const std::int64_t samples = std::min(pieces, std::clamp<std::int64_t>(pieces / 32, 8, 32));
+  if (samples == 0) return 0;
+  const Allocate from_heap = [](std::size_t bytes) {
+    return Block(new (std::nothrow) std::byte[bytes], std::default_delete<std::byte[]>());
+  };
+  double squares = 0;
+  for (std::int64_t i = 0; i < samples; ++i) {
+    const std::int64_t first = i * pieces / samples;
+    const std::uint64_t choice = (i + 1) * pieces / samples - first;
+    const std::int64_t offset =
+        (first + static_cast<std::int64_t>(scramble(i) % choice)) * kPieceBytes;
+    const std::int64_t before = trial.stored();
+    if (const std::byte* live = read(window, {offset, kPieceBytes}))
+      trial.add(offset, Bytes(live, kPieceBytes), from_heap, allowance);
+    squares += std::pow(static_cast<double>(trial.stored() - before), 2);
+  }
+  const auto count = static_cast<double>(samples);
+  const double mean = static_cast<double>(trial.stored()) / count;
+  const double error = std::sqrt(std::max(squares / count - mean * mean, 0.0) / count);
+  return static_cast<std::int64_t>(std::max(mean - 2 * error, 0.0) * static_cast<double>(pieces));
+}
+
 }  // namespace
 
 void Copies::start_inflow(const Duty& duty) {
@@ -100,19 +129,31 @@ void Copies::receive(StoreId from, const Name& name, const Piece& piece, Bytes p
   if (inflow == inflows_.end()) return;
   if (piece.is_captured != 0) post_.host.note_background_save();
   inflow->uncredited += std::max(packed.size(), kLeastCharge);
-  const Coded whole{piece.code, packed};
-  Effort unmetered = 0;  // the host bounds how many records a turn takes
-  const Outcome outcome = piece.is_whole == 0 ? take(*inflow, packed)
-                          : whole.is_compressed() && disk::checksum(packed) != piece.checksum
-                              ? Outcome::kFault
-                              : take(*inflow, piece.offset, whole, unmetered);
+  const Outcome outcome = take(*inflow, piece, packed);
+  if (outcome == Outcome::kNoMemory) {
+    Slot& slot = *find(name, piece.segment);
+    keep_only(slot, slot.settled);
+  }
   if (outcome != Outcome::kNone) return end_inflow(inflow, outcome);
   if (inflow->uncredited < 2 * kPieceBytes) return;
   post_.send(from, name,
              Credit{piece.serial, inflow->order.segment, std::exchange(inflow->uncredited, 0)});
 }
 
-// These two return kNone unless the transfer must end.
+// These three return kNone unless the transfer must end.
+Outcome Copies::take(const Duty& inflow, const Piece& piece, Bytes packed) {
+  if (Draft* draft = piece.to_come > 0 ? draft_for(inflow) : nullptr) {
+    const std::int64_t size = draft->size();
+    draft->claim = post_.host.room().claim(inflow.name, std::min(piece.to_come, size), size);
+    if (!draft->claim) return Outcome::kNoMemory;
+  }
+  if (piece.is_whole == 0) return take(inflow, packed);
+  const Coded whole{piece.code, packed};
+  if (whole.is_compressed() && disk::checksum(packed) != piece.checksum) return Outcome::kFault;
+  Effort unmetered = 0;  // the host bounds how many records a turn takes
+  return take(inflow, piece.offset, whole, unmetered);
+}
+
 Outcome Copies::take(const Duty& inflow, Bytes packed_changes) {
   const auto changes = Changes::unpack(packed_changes, inflow.order.size);
   if (!changes || inflow.order.verb != Verb::kCopy) return Outcome::kFault;
@@ -152,6 +193,7 @@ void Copies::receive(StoreId from, const Name& name, const Last& last) {
   const auto inflow = find_inflow(from, name, last.serial, last.segment);
   if (inflow == inflows_.end()) return;
   Outcome outcome = last.outcome;
+  inflow->source_shortage = last.shortage;
   if (outcome == Outcome::kDone && inflow->order.verb == Verb::kCopy) {
     if (Draft* draft = draft_for(*inflow)) {
       draft->finish();
@@ -231,12 +273,66 @@ void Copies::send_pieces(Effort& allowance) {
     if (outflow.duty) {
       answer(*outflow.duty, outcome);
     } else {
-      post_.send(outflow.to, outflow.name,
-                 Last{outflow.pull.serial, outflow.pull.segment, outcome});
+      const Pull& pull = outflow.pull;
+      const Slot* slot = find(outflow.name, pull.segment);
+      const bool is_draft = slot != nullptr && slot->drafted == pull.copy;
+      post_.send(
+          outflow.to, outflow.name,
+          Last{pull.serial, pull.segment, outcome, is_draft ? slot->shortage : Shortage::kNone});
     }
     give_up_turn(outflow);
     outflows_.pop_front();
   }
+}
+
+// For a draft of the store's own rank. Returns false if it would not fit.
+bool Copies::claim_for(const Name& name, Draft& draft, Memory& window, Effort& allowance) {
+  Room& room = post_.host.room();
+  if (!room.is_large(draft.size())) return true;
+  draft.claim = room.claim(name, estimate(draft.fresh_start(), window, allowance));
+  return draft.claim != nullptr;
+}
+
+// Finds out what the copies will take. `window` is null if the source is complete.
+void Copies::begin_outflow(Outflow& outflow, Slot& slot, Memory* window, Effort& allowance) {
+  Draft* own = slot.drafted == outflow.pull.copy ? &*slot.draft : nullptr;
+  if (window != nullptr && own->reached() == 0 && !slot.passes_on() &&
+      !claim_for(outflow.name, *own, *window, allowance)) {
+    empty_draft(outflow.name, slot);
+  }
+  const std::int64_t size = own != nullptr ? own->size() : slot.image.size;
+  if (outflow.duty || outflow.pull.shape == Shape::kAll || !post_.host.room().is_large(size))
+    return;
+  const bool has_base = outflow.pull.shape == Shape::kChanges;
+  if (window != nullptr) {
+    outflow.to_come =
+        estimate(has_base ? own->fresh_start() : Draft(size, nullptr), *window, allowance);
+    return;
+  }
+  for (std::int64_t offset = 0; offset < size; offset += kPieceBytes) {
+    const Bytes bytes = (own != nullptr ? own->at(offset) : slot.image.at(offset)).bytes;
+    if (!has_base || (own->is_dense(offset) && bytes.data() != slot.image.at(offset).bytes.data()))
+      outflow.to_come += std::ssize(bytes);
+  }
+}
+
+// The receiver has the only copy of the piece, and the registrar will have another made from that.
+Outcome Copies::pass_on(Outflow& outflow, const Slot& slot, Memory& window, const Run& piece,
+                        Effort& allowance) {
+  if (outflow.duty) return Outcome::kNoMemory;
+  const std::byte* live = read(window, piece);
+  if (live == nullptr) return Outcome::kFault;
+  allowance -= piece.length / 8;
+  const Bytes bytes(live, piece.length);
+  const Coded before =
+      outflow.pull.shape == Shape::kChanges ? slot.image.at(piece.offset) : Coded{};
+  const std::byte* old =
+      before.is_far_from(bytes) ? nullptr : before.decode(bytes.size(), of_base, allowance);
+  if (old != nullptr && std::memcmp(live, old, bytes.size()) == 0) return Outcome::kNone;
+  return send(
+      outflow,
+      {.serial = outflow.pull.serial, .segment = outflow.pull.segment, .offset = piece.offset},
+      outflow.encoder.encode(bytes, allowance), allowance);
 }
 
 // Adds the next piece to the draft. Returns kNone if it has.
@@ -259,21 +355,30 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   if (own == nullptr && (slot->settled != pull.copy || slot->merging)) return Outcome::kMissing;
   if (pull.shape == Shape::kChanges && (own == nullptr || slot->settled == 0 || slot->merging))
     return Outcome::kMissing;
+  if (!std::exchange(outflow.has_begun, true))
+    begin_outflow(outflow, *slot, own != nullptr && !slot->complete ? memory : nullptr, allowance);
+  const bool passes_on = own != nullptr && slot->passes_on();
 
   const std::int64_t offset = outflow.next;
   const std::int64_t length =
       std::min(kPieceBytes, (own ? own->size() : slot->image.size) - offset);
-  if (own != nullptr && offset > own->reached()) return Outcome::kFault;
+  if (own != nullptr && !passes_on && offset > own->reached()) return Outcome::kFault;
   if (length <= 0 || (own == nullptr && offset >= pull.stretch.end)) {
-    if (own != nullptr && !std::exchange(slot->complete, true)) own->finish();
+    if (own != nullptr && !passes_on && !std::exchange(slot->complete, true)) own->finish();
     return Outcome::kDone;
   }
   outflow.next += length;
 
-  if (own != nullptr && own->reached() == offset) {
+  if (own != nullptr && !passes_on && own->reached() == offset) {
     const Outcome outcome = read_piece(*memory, *own, allowance);
-    if (outcome != Outcome::kNone) return outcome;
+    if (outcome == Outcome::kNoMemory) {
+      empty_draft(outflow.name, *slot);
+    } else if (outcome != Outcome::kNone) {
+      return outcome;
+    }
   }
+  if (own != nullptr && slot->passes_on())
+    return pass_on(outflow, *slot, *memory, {offset, length}, allowance);
   if (outflow.duty) return Outcome::kNone;
 
   // The window may have changed by now, and later saves rely on the two copies being the same.
@@ -303,6 +408,7 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
 void Copies::send(Outflow& outflow, Piece note, const Changes& changes, Effort& allowance) {
   if (changes.patches() == 0) return;
   const std::size_t bytes = changes.packed_bytes();
+  note.to_come = std::exchange(outflow.to_come, 0);
   changes.pack(post_.send(outflow.to, outflow.name, note, bytes));
   allowance -= effort_of(changes);
   outflow.credit -= static_cast<std::int64_t>(std::max(bytes, kLeastCharge));
@@ -316,6 +422,7 @@ Outcome Copies::send(Outflow& outflow, Piece note, const Coded& piece, Effort& a
     return inflow == inflows_.end() ? Outcome::kAbandoned
                                     : take(*inflow, note.offset, piece, allowance);
   }
+  note.to_come = std::exchange(outflow.to_come, 0);
   note.is_whole = 1;
   note.code = piece.code;
   if (piece.is_compressed()) note.checksum = disk::checksum(piece.bytes);

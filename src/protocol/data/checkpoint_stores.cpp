@@ -33,12 +33,14 @@ struct CheckpointStores::Local final : checkpoint::Host {
   }
   void tell(Rank rank, const wire::CheckpointResult& result) override {
     is_saving_behind = result.outcome == Outcome::kCaptured;
+    if (result.has_written != 0) set_filled(true);
     all.router_.tell(*turn, rank, result);
   }
   checkpoint::Block allocate(std::size_t bytes) override { return all.pool_->take(bytes); }
   std::size_t free_spare() override { return all.pool_->free_spare(); }
   void note_background_save() override { all.pool_->note_background_save(); }
   std::shared_ptr<checkpoint::BlockPool> pool() override { return all.pool_; }
+  checkpoint::Room& room() override { return *all.room_; }
   checkpoint::SendQueue& send_queue() override { return *all.send_queue_; }
   std::uint64_t question_membership() override {
     const std::uint64_t question = ++all.last_question_;
@@ -63,6 +65,9 @@ struct CheckpointStores::Local final : checkpoint::Host {
   void checkpoint_event(const CheckpointEvent& event) override {
     all.control_.checkpoint_event(event);
   }
+  void set_filled(bool is_now) {
+    if (std::exchange(is_filled, is_now) != is_now) all.room_->idle_slots += is_now ? -1 : 1;
+  }
   checkpoint::Disk* disk() override { return all.host_.disk(); }
   void run_in_store(std::function<void()> action) override {
     all.chores_.add([this, action = std::move(action)](Turn& later) {
@@ -82,6 +87,8 @@ struct CheckpointStores::Local final : checkpoint::Host {
   std::size_t changes = 0;     // likewise
   bool slice_queued = false;
   bool is_saving_behind = false;  // the caller, which computes meanwhile
+  bool is_filled =
+      false;  // the caller has offered, saved or restored, so its state takes its memory
   std::atomic<bool> wants_tick = false;
   std::atomic<bool> is_drained = false;
   std::atomic<std::size_t> followed = 0;  // the changes after which its lists have come to rest
@@ -103,14 +110,16 @@ CheckpointStores::CheckpointStores(DataPath& data, Host& host, Control& control)
       control_(control),
       pool_(std::make_shared<checkpoint::BlockPool>(std::bind_front(&Host::allocate, &host),
                                                     std::bind_front(&Host::has_room_for, &host))),
+      room_(std::make_unique<checkpoint::Room>(
+          std::bind_front(&CheckpointStores::has_room_for, this),
+          [this] { return static_cast<std::int64_t>(pool_->used_bytes()); })),
       send_queue_(std::make_unique<checkpoint::SendQueue>()),
       pacer_(std::make_unique<checkpoint::Pacer>(
           context_.directory.start().checkpoint_every, context_.clock.now().running,
-          [this](std::size_t bytes) {
-            return host_.has_room_for(bytes - std::min(bytes, pool_->spare_bytes()));
-          })),
+          std::bind_front(&CheckpointStores::has_room_for, this))),
       machines_(context_.directory.machines()),
       by_slot_(checkpoint::stores_on(context_.directory.machine(context_.self))) {
+  room_->idle_slots = context_.directory.machine(context_.self).planned_slots();
   const auto take = [this](Turn& turn, const data::SharedLink& link, const wire::Record& record) {
     if (record.header.destination >= by_slot_.size()) return;
     with_store(turn, SlotId{record.header.destination}, [&](CheckpointStore& store) {
@@ -121,6 +130,10 @@ CheckpointStores::CheckpointStores(DataPath& data, Host& host, Control& control)
 }
 
 CheckpointStores::~CheckpointStores() = default;
+
+bool CheckpointStores::has_room_for(std::size_t bytes) {
+  return host_.has_room_for(bytes - std::min(bytes, pool_->spare_bytes()));
+}
 
 CheckpointStores::Local& CheckpointStores::store_of(SlotId slot) {
   if (Local* known = find(slot)) return *known;
@@ -235,6 +248,7 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
   }
   with_store(turn, slot, [&](CheckpointStore& store) {
     find(slot)->caller = rank;
+    if (asked->task == Task::kSave) find(slot)->set_filled(true);
     store.begin_call(rank, *asked, std::move(window));
   });
   return true;
@@ -244,9 +258,15 @@ void CheckpointStores::pace(Turn& turn, Rank rank, const wire::CheckpointCall& c
   if (call.task == Task::kEnlist) return pacer_->enlist(rank, call.name);
   wire::CheckpointResult result{.call = call.call, .outcome = Outcome::kDone};
   if (call.task == Task::kAdvise) {
+    Local& held = store_of(context_.directory.slot_of(rank));
+    with_store(turn, held.slot, [&](CheckpointStore&) {
+      held.caller = rank;
+      held.set_filled(true);
+    });
     const auto interval = pacer_->advise(rank, call.offer, context_.clock.now().running, call.name);
     result.interval_ns = interval ? interval->count() : -1;
-  } else if (!pacer_->reserve(rank, call.window, call.offer, context_.clock.now().running)) {
+  } else if (!pacer_->reserve(rank, call.window, call.offer, context_.clock.now().running,
+                              room_->has_rival({}))) {
     result.outcome = Outcome::kNoMemory;
   }
   router_.tell(turn, rank, result);
@@ -270,17 +290,23 @@ checkpoint::Window CheckpointStores::open_arrays(Rank rank, wire::CheckpointCall
 
 void CheckpointStores::save_ended(const checkpoint::EndedSave& save) {
   const Outcome outcome = save.result.outcome;
-  pacer_->save_ended(save.rank, outcome == Outcome::kDone || outcome == Outcome::kDiscarded,
-                     save.name);
-  const bool has_failed = outcome == Outcome::kNoMemory && save.was_offered;
-  if (!save.is_first_member || (outcome != Outcome::kDone && !has_failed)) return;
   const wire::CheckpointFacts& facts = save.result.facts;
+  const bool lacked_memory = outcome == Outcome::kNoMemory && save.was_offered;
+  const bool gives_way = lacked_memory && facts.was_crowded != 0;
+  const bool has_failed = lacked_memory && !gives_way;
+  pacer_->save_ended(save.rank, outcome == Outcome::kDone || outcome == Outcome::kDiscarded,
+                     save.name, gives_way);
+  if (gives_way)
+    pacer_->give_way(save.rank, save.result.call, save.duration, context_.clock.now().running);
+  if (!save.is_first_member || (outcome != Outcome::kDone && !has_failed)) return;
   control_.checkpoint_event(
       {.name = std::string(save.name.text()),
        .step = save.result.step,
        .save = SaveReport{.rank = save.rank,
                           .bytes = facts.bytes,
-                          .pause = facts.pause_ns != 0 ? Time(facts.pause_ns) : save.duration,
+                          .pause = facts.pause_ns != 0 && Time(facts.pause_ns) != Time::max()
+                                       ? Time(facts.pause_ns)
+                                       : save.duration,
                           .duration = save.duration,
                           .is_progress = facts.is_progress != 0,
                           .lacked_memory = has_failed}});
@@ -292,6 +318,7 @@ void CheckpointStores::end_calls(Turn& turn, Rank rank) {
       if (held->caller != rank) return;
       store.rank_ended();
       held->is_saving_behind = false;
+      held->set_filled(false);
     });
   }
   pacer_->rank_ended(rank);

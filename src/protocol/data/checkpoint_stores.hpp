@@ -14,6 +14,7 @@ namespace checkpoint {
 class BlockPool;
 class CheckpointStore;
 class Pacer;
+class Room;
 }  // namespace checkpoint
 
 class CheckpointStores {
@@ -85,6 +86,7 @@ class CheckpointStores {
   void pace(Turn& turn, Rank rank, const wire::CheckpointCall& call);
   checkpoint::Window open_arrays(Rank rank, wire::CheckpointCall& call);
   void save_ended(const checkpoint::EndedSave& save);
+  bool has_room_for(std::size_t bytes);
   void count_machines();
   void bring_up_to_date(Local& held);
   void check_lists();
@@ -101,6 +103,7 @@ class CheckpointStores {
   Host& host_;
   Control& control_;
   const std::shared_ptr<checkpoint::BlockPool> pool_;
+  const std::unique_ptr<checkpoint::Room> room_;
   const std::unique_ptr<checkpoint::SendQueue> send_queue_;
   const std::unique_ptr<checkpoint::Pacer> pacer_;
   Time pool_tick_at_{};

@@ -1,0 +1,64 @@
+// What a machine has promised to the drafts of large segments. A draft that would not fit is
+// refused before its bytes move, and does not make those fail that would.
+// Any thread may call it, and it must outlive its claims. See journal/short-of-memory.md.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <set>
+
+#include "protocol/checkpoint/host.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+// It lasts for as long as its save or repair needs memory beside the settled copies.
+class Claim {
+ public:
+  Claim(Room& room, const wire::CheckpointName& name, std::int64_t bytes);
+  Claim(const Claim&) = delete;
+  Claim& operator=(const Claim&) = delete;
+  ~Claim();
+
+  // The draft has taken that many more bytes.
+  void use(std::int64_t bytes);
+  void use_up() { use(left_); }
+
+ private:
+  Room& room_;
+  const wire::CheckpointName name_;
+  std::int64_t left_;
+};
+
+class Room {
+ public:
+  // Whether the machine could take that many more bytes for copies,
+  using HasRoom = std::function<bool(std::int64_t bytes)>;
+  // and how many they have.
+  using InUse = std::function<std::int64_t()>;
+
+  // Smaller segments than `least_segment` just try.
+  Room(HasRoom has_room, InUse in_use, std::int64_t least_segment = 8 << 20)
+      : has_room_(std::move(has_room)), in_use_(std::move(in_use)), least_segment_(least_segment) {}
+
+  bool is_large(std::int64_t segment_bytes) const { return segment_bytes >= least_segment_; }
+  // Null if there is no room. Some is left for a rank with `rank_bytes` in each idle slot.
+  std::shared_ptr<Claim> claim(const wire::CheckpointName& name, std::int64_t bytes,
+                               std::int64_t rank_bytes = 0);
+  // Whether a draft of another name has memory, which it will give back.
+  bool has_rival(const wire::CheckpointName& name);
+
+  // Those in which no rank has yet shown that it has filled its state.
+  std::atomic<std::int64_t> idle_slots = 0;
+
+ private:
+  friend class Claim;
+
+  const HasRoom has_room_;
+  const InUse in_use_;
+  const std::int64_t least_segment_;
+  std::atomic<std::int64_t> promised_ = 0;
+  std::mutex mutex_;
+  std::multiset<wire::CheckpointName> names_;
+};
+
+}  // namespace tidelock::protocol::checkpoint

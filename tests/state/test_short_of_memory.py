@@ -1,0 +1,25 @@
+"""Saves use the memory of the whole job, and take turns at it."""
+
+import pytest
+
+from harness.cases import everyone, passed
+from harness.faults import Job
+from state.test_offers import EVERY_OFFER
+
+pytestmark = pytest.mark.unsanitized
+
+
+# The new copies are on machines 1 and 3, and the old ones were on 0 and 2.
+@pytest.mark.parametrize("offers, victim", [(0, 1), (1, 3)])
+def test_a_save_goes_to_machines_that_have_memory(mpi, offers, victim):
+    words = ["a_save_goes_to_machines_that_have_memory", f"offers={offers}", f"victim={victim}"]
+    job = Job(mpi, "state/short_of_memory", *words, ranks=4, machines=4, options=EVERY_OFFER)
+    job.strike("crash", victim)
+    assert passed(job.processes[0].wait()) == [rank for rank in range(4) if rank != victim]
+
+
+@pytest.mark.parametrize("offers", [0, 1])
+def test_saves_take_turns_at_the_memory_of_the_job(mpi, offers):
+    words = ["saves_take_turns_at_the_memory_of_the_job", f"offers={offers}"]
+    job = mpi.start("state/short_of_memory", *words, ranks=4, machines=4, options=EVERY_OFFER)
+    assert passed(job.wait()) == everyone(4)

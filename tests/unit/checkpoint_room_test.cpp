@@ -1,0 +1,168 @@
+// Saves on machines that have too little memory for a second set of copies.
+#include "protocol/checkpoint/pacer.hpp"
+#include "unit/checkpoint_story.hpp"
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+constexpr std::size_t kSegment = 3 * kPieceBytes;
+
+// After a first save, its holders have that much to spare.
+struct TightStory : Story {
+  TightStory(int seed, MachineId machines, std::size_t segments, std::int64_t spare)
+      : Story(seed, machines, 1, std::vector<std::size_t>(segments, kSegment)) {
+    is_incompressible = true;
+    saves_in_background = seed % 2 == 0;
+    if (seed % 4 >= 2) least_claimed = 0;
+    EXPECT_EQ(finish(save(1)), Outcome::kDone);
+    for (MachineId id = 0; id < machines; ++id) {
+      if (memory(id) > 0) limit_memory(id, memory(id) + spare);
+    }
+  }
+};
+
+TEST(CheckpointRoom, CopiesGoToMachinesThatHaveMemory) {
+  for (int seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    TightStory story(seed, 7, 2, seed % 3 * kPieceBytes);
+    for (int step = 2; step < 5; ++step) {
+      ASSERT_EQ(story.finish(story.save(step)), Outcome::kDone);
+      ASSERT_EQ(story.settled_step(), step);
+    }
+    story.crash(seed % 7);
+    ASSERT_EQ(story.settled_step(), 4);
+  }
+}
+
+TEST(CheckpointRoom, OneFaultAtAnyStepLeavesAWholeSave) {
+  constexpr MachineId kMachines = 7;
+  std::set<std::int64_t> ends;
+  for (int seed = 0; seed < 2000; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    TightStory story(seed, kMachines, 2, seed % 3 * kPieceBytes);
+    ModelCall& save = story.save(2);
+    story.run(static_cast<int>(story.below(140)));
+    story.strike(static_cast<Fault>(story.below(5)), story.below(kMachines), &save);
+    story.run();
+    const bool is_harmed = save.revoked || !story.is_alive(0) || !story.is_alive(1);
+    ASSERT_TRUE(save.outcome == Outcome::kDone ||
+                (is_harmed && save.outcome == Outcome::kAbandoned));
+    const std::int64_t step = story.settled_step();
+    ASSERT_TRUE(step == 2 || (step == 1 && save.outcome != Outcome::kDone)) << step;
+    ASSERT_FALSE(HasFailure());
+    ends.insert(step);
+  }
+  EXPECT_EQ(ends.size(), 2);
+}
+
+// The member keeps its old copy and no draft, so it would still vouch for the old save.
+TEST(CheckpointRoom, ACensusNeverGoesBackBehindASaveThatWasMadeElsewhere) {
+  constexpr MachineId kMachines = 12;
+  int found = 0;
+  for (int seed = 0; seed < 1500; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    TightStory story(seed, kMachines, 1, 0);
+    const ModelCall& save = story.save(2);
+    for (auto steps = story.below(120); steps > 0 && save.outcome == Outcome::kNone; --steps)
+      story.step();
+    for (const StoreId store : Layout(story.directory()).holders(story.name).stores)
+      story.crash(store.machine);
+    story.run();
+    for (MachineId id = 0; id < kMachines; ++id) story.limit_memory(id, 100 * kSegment);
+    const ModelCall& restore = story.restore(0);
+    story.run();
+    const std::int64_t step = story.restored(restore);
+    ASSERT_TRUE(step != 1 || save.outcome != Outcome::kDone);
+    found += step == 2 ? 1 : 0;
+  }
+  EXPECT_GT(found, 300);
+}
+
+TEST(CheckpointRoom, ADraftThatCannotFitMovesFewBytes) {
+  constexpr std::int64_t kLarge = 256 * kPieceBytes;
+  Story story(1, 6, 1, {kLarge});
+  story.is_incompressible = true;
+  story.least_claimed = 0;
+  for (const MachineId id : {1, 2, 3, 4}) story.limit_memory(id, kLarge * 9 / 10);
+  ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+  EXPECT_EQ(story.memory(5), kLarge);
+  EXPECT_LT(story.bytes_between_machines, kLarge * 7 / 4);
+}
+
+TEST(CheckpointRoom, BothCopiesNeverShareADomainForWantOfMemory) {
+  Story story(1, 4, 1, {kSegment}, nullptr, {"a", "a", "b", "b"});
+  story.is_incompressible = true;
+  ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+  for (const MachineId id : {2, 3}) story.limit_memory(id, story.memory(id));
+  EXPECT_EQ(story.finish(story.save(2)), Outcome::kNoMemory);
+  EXPECT_EQ(story.settled_step(), 1);
+}
+
+// Each machine holds two copies, and has room for a third. A save needs two machines' room.
+TEST(CheckpointRoom, SavesThatBlockTakeTurns) {
+  constexpr MachineId kMachines = 4;
+  for (int seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 1, {kSegment});
+    story.is_incompressible = true;
+    story.least_claimed = 0;
+    for (MachineId id = 0; id < kMachines; ++id) story.limit_memory(id, 3 * kSegment);
+    for (int step = 1; step < 3; ++step) {
+      std::vector<const ModelCall*> saves;
+      for (Rank rank = 0; rank < kMachines; ++rank) {
+        ModelCall& save = story.save(step, rank);
+        save.own_name = Name::of(std::to_string(rank));
+        saves.push_back(&save);
+      }
+      for (int i = 0; i < 300; ++i, story.run()) story.pass_time(100ms);
+      for (const ModelCall* save : saves) ASSERT_EQ(save->outcome, Outcome::kDone);
+      ASSERT_EQ(story.memory(), 2 * kMachines * kSegment);
+    }
+  }
+}
+
+TEST(CheckpointRoom, PromisesAddUpAndShrinkAsTheyAreUsed) {
+  std::int64_t used = 0;
+  Room room([&](std::int64_t bytes) { return used + bytes <= 100; }, [&] { return used; });
+  const Name name = Name::of("one");
+  auto first = room.claim(name, 60);
+  EXPECT_FALSE(room.claim(name, 41));
+  first->use(used = 50);
+  EXPECT_FALSE(room.claim(name, 41));
+  EXPECT_TRUE(room.claim(name, 40));
+  EXPECT_FALSE(room.has_rival(name));
+  EXPECT_TRUE(room.has_rival(Name::of("other")));
+  first.reset();
+  EXPECT_TRUE(room.claim(name, 50));
+  EXPECT_FALSE(room.has_rival(Name::of("other")));
+}
+
+TEST(CheckpointRoom, IsLeftForRanksThatTheMachineCouldRun) {
+  const std::int64_t used = 70;
+  Room room([&](std::int64_t bytes) { return used + bytes <= 130; }, [&] { return used; });
+  room.idle_slots = 4;
+  EXPECT_TRUE(room.claim({}, 20, 10));
+  EXPECT_FALSE(room.claim({}, 21, 10));
+  room.idle_slots = 5;
+  EXPECT_TRUE(room.claim({}, 60, 10));
+}
+
+TEST(CheckpointRoom, AnOfferThatGaveWayIsSoonTriedAgain) {
+  const wire::CheckpointOffer offer{1000, 0, 1};
+  Pacer pacer(600s, 0s, [](std::size_t) { return true; });
+  std::set<Time> waits;
+  for (ContextId call = 1; call < 20; ++call) {
+    pacer.save_ended(0, true);
+    ASSERT_EQ(pacer.advise(0, offer, 0s), 600s);
+    pacer.give_way(0, call, 10s, 0s);
+    ASSERT_EQ(pacer.advise(0, offer, 0s), 1s);
+    Time wait{};
+    while (!pacer.reserve(0, 1, offer, wait)) wait += 1s;
+    ASSERT_LE(wait, 10s);
+    waits.insert(wait);
+  }
+  EXPECT_GT(waits.size(), 4);
+}
+
+}  // namespace
+}  // namespace tidelock::protocol::checkpoint
