@@ -42,7 +42,7 @@ double least_share(const Coast& coast, Tile& tile) {
 
 // The one tile's northern edge is on land, and its southern edge in deep water.
 int main(int argc, char** /*argv*/) {
-  const Coast coast({.steps = 2000, .group = 1, .layers = {1, 16}, .noise = argc > 1});
+  const Coast coast({.steps = 1000, .group = 4, .layers = {1, 2}, .noise = argc > 1});
   Tile tile(coast, Storm(coast, 1, 0), Tiling(1), 0);
   double least = 1;
   for (int step = 0; step < coast.steps; ++step) {

@@ -47,7 +47,8 @@ double Coast::depth(int x, int y) const {
   const double north = (y + 0.5) / height;
   const double from_bay = (east - 0.58) / 0.08;
   const double shore = 0.70 + 0.08 * east + 0.21 / (1 + from_bay * from_bay);
-  return north > shore ? 0 : 6 + 34 * (shore - north) / shore;
+  // A rough floor keeps the flow rough, long after the first ripples have died away.
+  return north > shore ? 0 : 6 + 34 * (shore - north) / shore + 4 * noise(x, y, -1);
 }
 
 double Coast::noise(int x, int y, int plane) const {

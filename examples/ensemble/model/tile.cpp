@@ -66,7 +66,7 @@ void Tile::add_noise(int x, int y) {
   int plane = 0;
   for (Plane& field : fields_) field[at(x, y)] = first_ripple(x, y, plane++);
   peak_[at(x, y)] = first_ripple(x, y, plane++);
-  for (double& layer : tracers_.column(x, y))
+  for (double& layer : tracers_.padded_column(x, y))
     layer += kTracerNoise * coast_.noise(left_ + x, bottom_ + y, plane++);
 }
 

@@ -26,6 +26,10 @@ class Tracers {
     return {cells_[at(x, y)].layer, std::size_t(layers_)};
   }
 
+  // The same with the unused layers that pad it.
+  std::span<double> padded_column(int x, int y) {
+    return {cells_[at(x, y)].layer, shear_.size() * kBlock};
+  }
   // Where the tile's rows lie until the next step, with the halo cell at each end.
   std::span<double> rows() {
     return {cells_[at(-1, 0)].layer, (at(-1, height_) - at(-1, 0)) * kBlock};
