@@ -31,6 +31,7 @@ def stop_in_mid_member(example, ranks, step, members):
 
 
 def open_sample(example, version):
+    """Each is from the program of its day. Never make one again: add another."""
     shutil.copytree(ROOT / f"tests/ensemble/sample-{version}", example.home / "saves")
     example.model = "--tile 8 --layers 1,3 --steps 300 --seed 7"
 
@@ -57,11 +58,19 @@ def test_finished_members_are_kept_and_more_may_be_added(example):
 
 @pytest.mark.parametrize("version", [2, 3])
 @pytest.mark.parametrize("options", [TWO_TEAMS, f"-n 4 {FOLDER}"])
-def test_a_stopped_run_of_each_version_goes_on(example, version, options):
+def test_a_stopped_run_of_an_old_version_goes_on(example, version, options):
     open_sample(example, version)
     summary = example.finish(example.start(options, "--members 5"), 5)
     assert summary["answer"] == SAMPLES_ANSWER and summary["members_computed"] == 3
     assert summary["resumed"] == {2: 206, 3: 206}
+
+
+def test_a_stopped_run_of_version_4_goes_on(example):
+    open_sample(example, 4)
+    saved = steps_on_disk(example)
+    summary = example.finish(example.start(TWO_TEAMS, "--members 5"), 5)
+    assert summary["answer"] == SAMPLES_ANSWER and summary["members_computed"] == 3
+    assert summary["resumed"] == saved and saved.keys() == {2, 3}
 
 
 def test_a_newer_save_wins_over_one_of_an_old_version(example):
