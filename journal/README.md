@@ -78,6 +78,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [new-ranks-in-engines](new-ranks-in-engines.md) | Choosing slots, using them again, and the status of a job with several worlds |
 | [attempts-as-worlds](attempts-as-worlds.md) | Where an ensemble's scheduler runs, how an attempt gets its cause, and what a slot's turn-around costs |
 | [teams](teams.md) | Crash-only restarts on the ensemble's scheduler, moves, early expulsion and joining again |
+| [example-on-teams](example-on-teams.md) | The storm-surge example without its own recovery, and the two designs side by side |
 | [news](news.md) | Telling only those who take part, and dropping what all have heard |
 | [joining](joining.md) | Machines that join and retire, and why the small quorums stay safe |
 
