@@ -126,6 +126,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [collectives-under-failure](collectives-under-failure.md) | When a collective gives up |
 | [files](files.md) | MPI-IO |
 | [file-lock-around-the-check](file-lock-around-the-check.md) | Ordering a paused holder's file write |
+| [files-unrelated-lock](files-unrelated-lock.md) | A nonblocking write whose rank holds some other lock than the file's |
 | [files-one-simpler-rule](files-one-simpler-rule.md) | The same locks on every file system, refusals in place of substitutes, and the tests that this outdates |
 | [fortran](fortran.md) | Modules of interfaces over C++ entry points |
 | [fortran-descriptors](fortran-descriptors.md) | Passing buffers by the compiler's own descriptors |

@@ -36,8 +36,7 @@ holder would take all badges, conclude that the writer's lock was a program's, a
 those that followed the manual ("one rank may hold the lock for all"). It is refused, which also stops programs whose lock had nothing to do with the file.
 The error names the remedy, and it comes in every run, not only after a fault. Reads needed no change: they confirm nothing, so they never kept a lock.
 
-**What is lost without an error.** A rank that holds some lock of its own, and relies on another rank's for the file, writes at once under its own alone. It cannot
-learn of the other's lock without waiting for that rank's call, which may need its lock. The manual and the changelog say so.
+**What was lost without an error.** A rank that held some lock of its own, and relied on another rank's for the file, wrote at once under its own alone. [A later entry](files-unrelated-lock.md) replaces point 3 for that reason.
 
 **Costs.** A guarded creation or deletion on a local disk now makes and removes a hidden file, and meets the limits of a full disk that only network file systems had.
 An access on NFS asks for one more lock. Neither was timed, and nothing was run on a real NFS.

@@ -54,6 +54,9 @@ enum class Kind : std::uint32_t {
   kNoteSeries,
   kResultPiece,
   kAskResult,
+  // See canvass.hpp.
+  kCanvass,
+  kCanvassAnswer,
   // Rank to its own engine.
   kAttach,
   kExpose,

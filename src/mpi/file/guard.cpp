@@ -156,11 +156,6 @@ std::optional<Rank> stopped_holder(const Storage& storage, Patience patience) {
   return found;
 }
 
-// The file's, unless a window's lock with a handler bounds it.
-Patience patience_at(const Storage& storage) {
-  return holds_lock_with_handler() ? Patience::kBounded : storage.patience();
-}
-
 [[noreturn]] void refuse_beside_program(Storage& storage, Guard::Outcome outcome) {
   if (outcome == Guard::Outcome::kBehindProgram) {
     storage.throw_aloud(Error(MPI_ERR_FILE_IN_USE, "a program keeps a lock on {}", storage.path()));
@@ -194,6 +189,10 @@ Time nap(Time waited) {
 }
 
 }  // namespace
+
+Patience patience_at(const Storage& storage) {
+  return holds_lock_with_handler() ? Patience::kBounded : storage.patience();
+}
 
 Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need, std::defer_lock_t /*later*/)
     : storage_(storage),

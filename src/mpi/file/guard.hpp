@@ -75,6 +75,8 @@ class Guard {
 
 // Waits, as a guard would, for one that writes any of the bytes, and keeps no later one waiting.
 void await_writers(Storage& storage, ByteSpan bytes);
+// The file's, unless a window's lock with a handler bounds it.
+Patience patience_at(const Storage& storage);
 // Whether a wait with that patience gives up the rank.
 bool is_stopped(Rank rank, Patience patience);
 // Whether anything else, such as the program, has a lock on the file.

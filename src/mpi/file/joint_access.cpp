@@ -28,7 +28,8 @@ struct CommonFacts {
     least = std::min(least, lower.least);
     most = std::max(most, lower.most);
     locks_late |= lower.locks_late;
-    has_written |= lower.has_written;
+    has_guarded_part |= lower.has_guarded_part;
+    has_unguarded_part |= lower.has_unguarded_part;
   }
 
   // Nothing says which rank's lock on a window guards which bytes, so each guards all.
@@ -50,7 +51,8 @@ struct CommonFacts {
   Hold least;
   Hold most;
   bool locks_late = false;
-  bool has_written = false;
+  bool has_guarded_part = false;
+  bool has_unguarded_part = false;  // that is not empty
   bool unmerged = false;
   bool refused = false;
   int writers = 0;
@@ -58,18 +60,21 @@ struct CommonFacts {
 };
 
 struct Anyone {
-  void add(const Anyone& lower) { waits |= lower.waits; }
+  void add(const Anyone& lower) { waits |= lower.waits, has_failed |= lower.has_failed; }
 
   bool waits;
+  bool has_failed = false;
 };
 
 // A failed exchange destroys its routine, even while the program is in some other call.
 struct EarlyExit {
   ~EarlyExit() {
     if (early) file.end_merges();
+    if (part != nullptr) part->give_up();
   }
 
   File& file;
+  GuardedPart* part;
   bool early = true;
 };
 
@@ -82,6 +87,10 @@ JointAccess::JointAccess(File& file, const Operands& operands)
     if (operands.direction == Direction::kWrite) refuse_if_replaced();
     access_.emplace(file, operands);
   });
+}
+
+JointAccess::~JointAccess() {
+  if (part_) part_->give_up();
 }
 
 void JointAccess::place(const std::function<MPI_Offset()>& find) {
@@ -129,26 +138,37 @@ Routine JointAccess::once_free(Exchange& exchange, std::function<void()> action)
 void JointAccess::begin_nonblocking() {
   may_wait_ = false;
   locks_late_ = access_ && access_->takes_locks();
-  first_error_.attempt([&] {
-    has_written_ = access_->direction == Direction::kWrite && holds_guarding_lock();
-    if (!has_written_) return;
-    const port::Absence absence;
-    access_->run_alone();
-  });
+  if (!first_error_.good() || access_->direction != Direction::kWrite || hold_ == Hold::kNone)
+    return;
+  part_ = std::make_shared<GuardedPart>(file_, *access_);
+  if (!tie_to_locks(part_)) return part_.reset();
+  if (file_->comm->size() == 1) part_->finish_before_unlock();  // all have come
 }
 
-// This rank may rely on another's lock, which may be gone by now.
-void JointAccess::refuse_unguarded_part() {
-  if (has_written_ || access_->walk.done()) return;
+// Such a rank may rely on another's lock, which may be gone by now.
+void JointAccess::refuse_unguarded_parts() {
   access_->storage.throw_aloud(
       Error(MPI_ERR_UNSUPPORTED_OPERATION,
-            "another rank's lock on a window cannot guard this rank's part of a nonblocking "
+            "one rank's lock on a window cannot guard another's part of a nonblocking "
             "collective write; use the blocking call for {}",
             file_->name));
 }
 
+// The ranks meet until each has written, or one has failed.
+Routine JointAccess::write_guarded_parts(Exchange& exchange) {
+  constexpr int kQuickMeetings = 4;
+  if (part_) part_->begin();
+  for (int meetings = 0;; ++meetings) {
+    if (meetings >= kQuickMeetings) std::this_thread::sleep_for(200us);
+    if (part_) first_error_.add(part_->error());
+    Anyone anyone{part_ && part_->is_due(), !first_error_.good()};
+    co_await share(exchange, anyone);
+    if (!anyone.waits || anyone.has_failed) break;
+  }
+}
+
 Routine JointAccess::run(Exchange& exchange) {
-  EarlyExit departure{*file_};
+  EarlyExit departure{*file_, part_.get()};
   Routine routine = transfer(exchange);
   co_await routine;
   departure.early = false;
@@ -161,12 +181,13 @@ Routine JointAccess::transfer(Exchange& exchange) {
                     .least = hold_,
                     .most = hold_,
                     .locks_late = locks_late_,
-                    .has_written = has_written_,
+                    .has_guarded_part = part_ != nullptr,
                     .unmerged = unmerged_ || locks_late_};
     if (first_error_.good()) {
       own.survey = Survey::of(access_->walk);
       own.writers = access_->direction == Direction::kWrite ? 1 : 0;
       own.active = access_->walk.done() ? 0 : 1;
+      own.has_unguarded_part = !part_ && own.active != 0;
     }
     return own;
   };
@@ -192,8 +213,11 @@ Routine JointAccess::transfer(Exchange& exchange) {
   WriteTurns turns(exchange, *access_, first_error_, is_confirmed(hold_));
   if (!all.refused && all.writers % ranks != 0) {
     first_error_.note(Error(MPI_ERR_NOT_SAME, "some ranks read while others write"));
-  } else if (!all.refused && all.has_written) {
-    first_error_.attempt([&] { refuse_unguarded_part(); });
+  } else if (!all.refused && all.has_guarded_part && all.has_unguarded_part) {
+    first_error_.attempt([&] { refuse_unguarded_parts(); });
+  } else if (!all.refused && all.has_guarded_part) {
+    Routine parts = write_guarded_parts(exchange);
+    co_await parts;
   } else if (!all.refused && all.favours_merging(ranks)) {
     Merge merge(exchange, *file_, *access_, all.hints, all.survey.span, first_error_);
     entrusted_ = all.writers > 0;
@@ -214,6 +238,7 @@ Routine JointAccess::transfer(Exchange& exchange) {
     // No reader's result depends on another's, but a holder must not unlock before all have read.
     if (all.writers == 0 && all.most == Hold::kNone) co_return;
   }
+  if (part_) part_->give_up();
   co_await share(exchange, first_error_);
   // A rank that failed before this point waits for everybody's end_merges(), so none may succeed.
   if (std::exchange(entrusted_, false)) co_await share(exchange, first_error_);

@@ -16,6 +16,7 @@
 #include "mpi/file/guard.hpp"
 #include "mpi/file/lock_check.hpp"
 #include "mpi/file/names.hpp"
+#include "mpi/file/others_locks.hpp"
 #include "mpi/file/revoked_close.hpp"
 #include "mpi/file/turns.hpp"
 #include "mpi/message/progress.hpp"
@@ -358,6 +359,7 @@ void File_open(MPI_Comm comm, const char* filename, int amode, MPI_Info info, MP
   *fh = MPI_FILE_NULL;
   const auto file = std::make_shared<File>();
   message::begin_call();
+  answer_for_own_locks();
   const ContextId parent = intracomm_of(comm).context;
   file->comm = duplicate(intracomm_of(comm));
   file->revocation.emplace(parent, file->comm->context);

@@ -67,6 +67,19 @@ struct Question {
   std::uint32_t number;
 };
 
+// A sync that a lock's target is to answer. Other threads may end its epoch and window meanwhile.
+struct Answer {
+  explicit Answer(rma::Access& asked)
+      : access(asked),
+        completion(asked, wire::Purpose::kProgress),
+        ticket(asked.epoch.call(wire::Purpose::kProgress).ticket) {}
+  bool has_come() const { return !completion.is_linked() || access.epoch.has_reached(ticket); }
+
+  rma::Access& access;
+  rma::Access::Completion completion;
+  wire::Ticket ticket;
+};
+
 // Whether a failed lock guards nothing: the program knows that it never had it, or as far as is
 // known it ended with its target or its window.
 bool has_no_successor(const rma::Access& access) {
@@ -125,44 +138,53 @@ bool has_window() {
   return found;
 }
 
-bool holds_guarding_lock() {
-  bool found = false;
+bool tie_to_locks(const std::shared_ptr<rma::LockedWork>& work) {
+  rma::forget_ended_work();
+  const std::size_t before = rma::locked_work.size();
   rma::windows.for_each([&](MPI_Win /*handle*/, const rma::Window& window) {
-    found |= window.keeps_writers_out();
+    if (window.keeps_writers_out()) return rma::locked_work.push_back({&window, work});
     if (window.phase != rma::Phase::kLocks) return;
     each_lock(window, [&](const rma::Access& access, Hold /*hold*/) {
-      found |= !access.epoch.is_leaving();
+      if (!access.epoch.is_leaving()) rma::locked_work.push_back({&access, work});
     });
   });
-  return found;
+  return rma::locked_work.size() > before;
 }
 
-// It asks all at once, and then waits.
-void refuse_if_replaced() {
-  const port::Entry entry;
-  port::poll();
+struct Confirmation::Asked {
   std::vector<Question> questions;
+  std::list<Answer> answers;
+  Time nudged{};
+};
+
+Confirmation::Confirmation() : asked_(std::make_unique<Asked>()) {
+  port::poll();
   rma::windows.for_each([&](MPI_Win handle, rma::Window& window) {
     if (!window.keeps_writers_out() && !has_disputed_lock(window)) return;
-    questions.push_back(
+    asked_->questions.push_back(
         {rma::windows.share(handle), window.intent->kind(), window.intent->ask(true)});
   });
-  std::list<rma::Access::Completion> answers;  // other threads may end their epochs meanwhile
   each_lock([&](rma::Access& access, Hold hold) {
     // A lock that another thread is waiting for guards nothing yet.
     if (!is_asked_at_target(hold) || !access.epoch.granted() || access.epoch.failed()) return;
-    if (!access.complete_in_gate(wire::Purpose::kProgress))
-      answers.emplace_back(access, wire::Purpose::kProgress);
+    if (!access.complete_in_gate(wire::Purpose::kProgress)) asked_->answers.emplace_back(access);
   });
+}
 
-  for (rma::Access::Completion& answer : answers) {
-    if (answer.is_linked()) answer.await();
+Confirmation::~Confirmation() = default;
+
+bool Confirmation::test() {
+  auto& [questions, answers, nudged] = *asked_;
+  answers.remove_if([](const Answer& answer) { return answer.has_come(); });
+  // The engine notices a broken path only by what it sends.
+  if (!answers.empty() && read_clock() - nudged >= timing::kProbeEvery) {
+    nudged = read_clock();
+    for (const Answer& answer : answers) port::post(answer.access.peer, wire::Nudge{});
   }
-  port::wait_until([&] {
-    if (std::ranges::all_of(questions, &Question::is_settled)) return true;
+  if (!answers.empty() || !std::ranges::all_of(questions, &Question::is_settled)) {
     port::hurry();
     return false;
-  });
+  }
   for (const Question& question : questions) {
     if (!question.has_failed()) continue;
     throw Error(MPIX_ERR_UNREACHABLE, "files cannot be changed under {} machines do not answer",
@@ -171,6 +193,19 @@ void refuse_if_replaced() {
                     : "a lock that has gone ahead of MPI_Win_lock_all, while half of the");
   }
   refuse_if_known_replaced();
+  return true;
+}
+
+void Confirmation::wait() {
+  for (Answer& answer : asked_->answers) {
+    if (answer.completion.is_linked()) answer.completion.await();
+  }
+  port::wait_until([&] { return test(); });
+}
+
+void refuse_if_replaced() {
+  const port::Entry entry;
+  Confirmation().wait();
 }
 
 void refuse_if_known_replaced() {

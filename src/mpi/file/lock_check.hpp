@@ -1,7 +1,10 @@
 // Keeps a rank from changing files once others may have taken over its work.
 #pragma once
 
+#include <memory>
+
 #include "mpi/core/errhandler.hpp"
+#include "mpi/rma/locked_work.hpp"
 
 namespace tidelock::mpi::file {
 
@@ -23,9 +26,9 @@ inline bool holds_window_lock() { return window_hold() != Hold::kNone; }
 // The same, on a window whose errors do not end the job.
 bool holds_lock_with_handler();
 bool has_window();
-// Whether it has one that keeps anybody out, as that of MPI_Win_lock_all with MPI_MODE_NOCHECK does
-// not.
-bool holds_guarding_lock();
+// Has the unlock of any lock that may guard a file now finish the work first. Returns whether there
+// is one.
+bool tie_to_locks(const std::shared_ptr<rma::LockedWork>& work);
 bool ends_job(const ErrhandlerSlot& slot);
 
 // Throws if this rank is expelled, or may have lost a confirmed lock that it has not unlocked.
@@ -35,5 +38,22 @@ bool ends_job(const ErrhandlerSlot& slot);
 void refuse_if_replaced();
 // The same by what this rank has heard, so it never waits.
 void refuse_if_known_replaced();
+
+// The steps of refuse_if_replaced(). It asks all targets at once, when it is made.
+class Confirmation {
+ public:
+  Confirmation();
+  ~Confirmation();
+  Confirmation(const Confirmation&) = delete;
+  Confirmation& operator=(const Confirmation&) = delete;
+
+  // Returns whether all have answered.
+  bool test();
+  void wait();
+
+ private:
+  struct Asked;
+  std::unique_ptr<Asked> asked_;
+};
 
 }  // namespace tidelock::mpi::file

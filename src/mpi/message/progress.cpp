@@ -9,6 +9,7 @@
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/freed_receives.hpp"
 #include "mpi/message/hidden_comms.hpp"
+#include "mpi/message/interlude.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
 #include "mpi/port/revoked.hpp"
@@ -165,7 +166,9 @@ class Dispatcher final : public port::Listener {
     port::Entry::threaded ? port::await_safe_point() : on_safe_point();
   }
 
-  void on_safe_point() override { advance_all(calling_tasks); }
+  void on_safe_point() override {
+    if (!Interlude::puts_tasks_off()) advance_all(calling_tasks);
+  }
 };
 
 Dispatcher dispatcher;

@@ -1,6 +1,7 @@
 // Reads the inbox, and waits for it.
 #include <new>
 
+#include "mpi/port/canvass.hpp"
 #include "mpi/port/early_copies.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/local_rings.hpp"
@@ -59,6 +60,10 @@ void dispatch(const wire::Record& record) {
   } else if (kind == Kind::kResultPiece) {
     spread_news();
     listeners.messages->on_kept_result(record.header.source, record.body);
+  } else if (kind == Kind::kCanvass) {
+    if (listeners.canvasses != nullptr) listeners.canvasses(record);
+  } else if (kind == Kind::kCanvassAnswer) {
+    Canvass::hear(record);
   } else if (kind == Kind::kDone) {
     done_errors[dones_received++ % done_errors.size()] =
         static_cast<int>(record.as<wire::Done>().value().error);
@@ -188,6 +193,14 @@ bool demand_input() {
   return any;
 }
 
+// With threads, that is left to the end of the call, since it may give up the library's lock.
+bool pass_safe_point() {
+  if (!awaits_safe_point || Entry::threaded || handling) return false;
+  awaits_safe_point = false;
+  listeners.messages->on_safe_point();
+  return true;
+}
+
 void rest(Condition* condition) {
   const std::uint64_t read = channel.inbox.position();
   const std::uint64_t seen = events.load(std::memory_order_relaxed);
@@ -217,7 +230,12 @@ void rest(Condition* condition) {
 void set_listener(Listener& listener) { listeners.messages = &listener; }
 void set_window_listener(WindowListener& listener) { listeners.windows = &listener; }
 
-bool poll() { return handle_input(); }
+bool poll() {
+  const bool found_input = handle_input();
+  return pass_safe_point() || found_input;
+}
+
+bool is_handling_input() { return handling; }
 
 void poll_engine() {
   if (!handling && channel.inbox.refresh()) poll();
@@ -231,6 +249,7 @@ void news_made_here() {
 
 void poll_politely() {
   const bool found_input = demand_input();
+  pass_safe_point();
   note_poll(found_input);
   if (found_input || (!shares_core() && !Entry::threaded)) return;
   const Absence absence;

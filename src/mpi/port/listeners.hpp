@@ -9,6 +9,7 @@ struct Listeners {
   Listener* messages = nullptr;
   WindowListener* windows = nullptr;
   void (*checkpoints)(const wire::Record& result) = nullptr;
+  void (*canvasses)(const wire::Record& question) = nullptr;
   void (*delegations)() = nullptr;
 };
 
@@ -25,5 +26,8 @@ inline std::atomic<bool> has_taken_delegations = false;
 
 // Spreads news that this rank made itself: now, or at the end of the batch that is being handled.
 void news_made_here();
+
+// Nothing can wait for input while a listener is being told of some.
+bool is_handling_input();
 
 }  // namespace tidelock::mpi::port

@@ -2,6 +2,7 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/rma/grants.hpp"
+#include "mpi/rma/lock_standing.hpp"
 #include "mpi/rma/queries.hpp"
 #include "mpi/rma/window.hpp"
 
@@ -61,6 +62,7 @@ void Win_open(const char* name, MPI_Aint size, int disp_unit, MPI_Info info, MPI
   const std::size_t length =
       name == nullptr ? 0 : strnlen(name, wire::CheckpointName::kLongest + 1);
   *win = open_mirrored({name, length}, size, disp_unit, mpi::info_of(info));
+  note_mirrored_window();
 }
 
 }  // namespace tidelock::api

@@ -8,6 +8,8 @@
 #include "mpi/rma/ending.hpp"
 #include "mpi/rma/gate_polling.hpp"
 #include "mpi/rma/grants.hpp"
+#include "mpi/rma/lock_standing.hpp"
+#include "mpi/rma/locked_work.hpp"
 #include "mpi/rma/new_locks.hpp"
 #include "mpi/rma/overlap.hpp"
 #include "mpi/rma/window.hpp"
@@ -134,6 +136,7 @@ void flush_all(MPI_Win win, Purpose purpose) {
 
 [[gnu::always_inline]] inline Access& prepare_unlock(Window& window, int rank, bool waits) {
   Access& access = window.access(rank);
+  finish_work_under(&access);
   check_locked(access);
   if (window.phase != Phase::kLocks) {
     throw Error(MPI_ERR_RMA_SYNC, "the epoch on rank {} is not from MPI_Win_lock", rank);
@@ -247,6 +250,9 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
                                   : window.open(access, Mode::kShared);
   window.phase = Phase::kLocks;
   try {
+    if (is_known_to_have_no_lock) [[unlikely]] {
+      note_new_lock();
+    }
     if (window.is_direct(rank)) {
       await_direct_lock(access);
     } else {
@@ -285,7 +291,9 @@ void Win_unlock(int rank, MPI_Win win) try {
   std::optional<Error> error;
   attempt(error, [&] { access.complete(Purpose::kUnlock); });
   window.close(access);
-  if (error) throw *std::move(error);
+  if (!error) return;
+  note_failed_unlock();
+  throw *std::move(error);
 } catch (const std::bad_alloc&) {
   die_for_memory();
 }
@@ -301,6 +309,7 @@ void Win_lock_all(int assert, MPI_Win win) {
   window.phase = Phase::kLockAll;
   window.losses_at_lock_all = Access::losses_heard();
   window.first_grant = Time::max();
+  if (is_known_to_have_no_lock) note_new_lock();
   // Other targets are taken at first use, but loads and stores give no sign of theirs.
   const bool shared = window.flavor == MPI_WIN_FLAVOR_SHARED;
   const int first = shared ? 0 : window.comm->rank();
@@ -329,12 +338,15 @@ void Win_lock_all(int assert, MPI_Win win) {
 
 void Win_unlock_all(MPI_Win win) try {
   Window& window = windows.get(win);
+  finish_work_under(&window);
   if (window.phase != Phase::kLockAll) {
     throw Error(MPI_ERR_RMA_SYNC, "the window has no epoch from MPI_Win_lock_all");
   }
   auto error = complete_used(window, Purpose::kUnlock);
   window.close_all();
-  if (error) throw *std::move(error);
+  if (!error) return;
+  note_failed_unlock();
+  throw *std::move(error);
 } catch (const std::bad_alloc&) {
   die_for_memory();
 }

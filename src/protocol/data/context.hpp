@@ -78,7 +78,8 @@ struct Context : Surroundings {
   const Directory& directory;
   const MachineId self;
   Table<Peer> peers{directory.machines()};
-  std::atomic<bool> expelled = false;  // this machine
+  std::atomic<bool> expelled = false;             // this machine
+  mutable std::atomic<std::uint64_t> losers = 0;  // of locks here, as wire::Canvass has them
 };
 
 }  // namespace tidelock::protocol::data

@@ -7,6 +7,7 @@
 // which takes none of those while it holds it.
 #pragma once
 
+#include "protocol/data/canvasses.hpp"
 #include "protocol/data/kept_results.hpp"
 #include "protocol/data/link_input.hpp"
 #include "protocol/data/origins.hpp"
@@ -73,6 +74,7 @@ class DataPath {
   data::Origins origins_{context_, handlers_, links_, ranks_, router_, outboxes_, fences_};
   data::Withdrawals withdrawals_{context_, handlers_, ranks_, router_, outboxes_};
   data::KeptResults kept_results_{context_, handlers_, ranks_, router_, outboxes_};
+  data::Canvasses canvasses_{context_, handlers_, ranks_, router_};
   data::LinkInput input_{context_, handlers_, chores_, links_,   leases_,
                          relays_,  ranks_,    router_, outboxes_};
   Mutex growth_mutex_;

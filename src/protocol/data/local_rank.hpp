@@ -7,6 +7,7 @@
 #include "protocol/agreement/result_keeper.hpp"
 #include "protocol/data/context.hpp"
 #include "protocol/rma/server.hpp"
+#include "wire/canvass.hpp"
 #include "wire/queue.hpp"
 
 namespace tidelock::protocol::data {
@@ -38,6 +39,7 @@ struct LocalRank final : Server::Host {
   Time wanted_at(Rank origin, Time needed) override;
   void depend_on(Rank origin) override;
   void lock_event(const LockEvent& event) override;
+  void note_loser(Rank loser) override { support.context.losers |= wire::Canvass::bit_of(loser); }
   wire::Reach reach_of(Rank other) override;
   bool is_local(Rank other) override { return support.context.is_local(other); }
   MachineId machine_of(Rank other) override;

@@ -15,7 +15,8 @@ constexpr std::size_t kShare = 64 * 1024;  // for the rank at the head of a line
 bool is_question(Kind kind) { return kind == Kind::kWithdrawOffer || kind == Kind::kAskResult; }
 
 bool is_for_rank(Kind kind) {
-  return wire::is_message(kind) || wire::is_request(kind) || is_question(kind);
+  return wire::is_message(kind) || wire::is_request(kind) || is_question(kind) ||
+         kind == Kind::kCanvass || kind == Kind::kCanvassAnswer;
 }
 
 wire::Record squeezed(wire::Record record, Squeezer& squeezer, Buffer& code) {

@@ -135,6 +135,7 @@ std::optional<Rank> Arbiter::stuck_member() const {
 
 // The member must learn of it even if this machine is lost before the member is heard again.
 void Arbiter::overtake(Rank member) {
+  self_.host.note_loser(member);
   if (goal_ == Intent::kExclusive) passed_over_ = Intent::kAll;
   self_.send(member, {.step = Step::kOvertake, .intent = goal_});
   if (const auto successor = self_.successor()) {

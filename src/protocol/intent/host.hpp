@@ -19,6 +19,8 @@ class Host {
   // Others wait on `rank`, so a broken path to it should be noticed.
   virtual void depend_on(Rank rank) = 0;
   virtual void lock_event(const LockEvent& event) = 0;
+  // Comes before any other rank can get what `rank` was holding.
+  virtual void note_loser(Rank /*rank*/) {}
   // Of its machine, which stays live while the engine waits its silence out. A number that is no
   // rank's has failed.
   virtual wire::Reach reach_of(Rank /*rank*/) { return wire::Reach::kLive; }

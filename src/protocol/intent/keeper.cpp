@@ -242,6 +242,7 @@ void Keeper::recall() {
 void Keeper::overtake(bool for_a_fault) {
   if (for_a_fault && !noticed_at_) noticed_at_ = self_.now;
   if (std::exchange(is_overtaken_, true)) return;
+  self_.host.note_loser(self_.rank);
   recalled_at_ = self_.now;
   owes_status_ = true;
   publish();

@@ -48,6 +48,7 @@ void Keepers::answer_without_window(const wire::Header& header,
 
 void Keepers::rank_changed(Rank rank, wire::Condition condition) {
   if (rank != rank_) return;
+  if (condition == wire::Condition::kFailed) host_.note_loser(rank);
   for (auto& [window, keeper] : keepers_) keeper.set_condition(condition);
   tick();
 }

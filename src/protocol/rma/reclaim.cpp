@@ -221,6 +221,7 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
     epoch.from->fenced = std::make_unique<LockEvent>(event);
   }
   ++counters_.reclaims;
+  host_.note_loser(epoch.origin);
   if (epoch.in_queue()) note_hold_up(target, cause);
   if (!epoch.direct && report.first != 0) {
     target.memory->follow_reports(ledger.unsaved());

@@ -1,5 +1,5 @@
-// mpiexec -n 3. When a rank's part of a nonblocking collective write lands: at once if it holds a
-// window's lock, and otherwise not before the other ranks have said that they hold none.
+// mpiexec -n 3. When a rank's part of a nonblocking collective write lands: not before the other
+// ranks have said what locks they hold, unless its own rank unlocks first.
 #include <mpi.h>
 #include <stdio.h>
 
@@ -33,11 +33,12 @@ static int lands_in_time(int index, MPI_Win held, int count) {
   if (locks) MPI_Win_lock_all(0, held);
   if (rank != 0) MPI_Barrier(MPI_COMM_WORLD);
   MPI_File_iwrite_at_all(file, place, &seven, count, MPI_INT, &request);
-  if (rank == 0) ok &= word_at(index) == (locks ? seven : 0), MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 0) ok &= word_at(index) == 0, MPI_Barrier(MPI_COMM_WORLD);
   ok &= MPI_Wait(&request, MPI_STATUS_IGNORE) ==
         (is_refused ? MPI_ERR_UNSUPPORTED_OPERATION : MPI_SUCCESS);
   if (is_refused) {
-    ok &= rank == 0 || word_at(index + rank) == 0;
+    ok &= word_at(index + rank) == 0;
+    MPI_Barrier(MPI_COMM_WORLD);
     ok &= !MPI_File_write_at_all(file, place, &seven, count, MPI_INT, MPI_STATUS_IGNORE);
   }
   if (locks) MPI_Win_unlock_all(held);

@@ -3,7 +3,8 @@
 // another lock, by MPI_Win_lock_all if the last argument is "all", and is never paused.
 //   away       kMate keeps it, and makes no MPI call. The bytes must land without one
 //   lost       it has passed to kNext, whose write must stay. kWriter relies on it, and takes none
-//              unless "unrelated" follows
+//              unless "unrelated" follows. With "mirrored" after that, the lock is a mirrored
+//              window's
 //   orphan     the same, and its target's machine has crashed since
 //   recovered  it has passed on, but kMate has unlocked since. The bytes must land
 //   resting    the same, and kMate makes no MPI call for up to 5 s. The unlock must not wait
@@ -17,7 +18,7 @@
 enum { kWriter, kMate, kNext, kTarget };
 
 static const char* scene;
-static int locks_all, takes_unrelated;
+static int locks_all, takes_unrelated, target = kTarget;
 static MPI_Win guarding, unrelated;
 
 static int is(const char* name) { return strcmp(scene, name) == 0; }
@@ -27,7 +28,7 @@ static int is_marked(const char* name) { return access(name, F_OK) == 0; }
 static void cue(int peer) { MPI_Send(0, 0, MPI_INT, peer, 0, MPI_COMM_WORLD); }
 static void await(int peer) { MPI_Recv(0, 0, MPI_INT, peer, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE); }
 static void let_go(void) {
-  locks_all ? MPI_Win_unlock_all(guarding) : MPI_Win_unlock(kTarget, guarding);
+  locks_all ? MPI_Win_unlock_all(guarding) : MPI_Win_unlock(target, guarding);
 }
 
 static int write_and_unlock(MPI_File file) {
@@ -54,7 +55,7 @@ static void hold(MPI_File file) {
   if (locks_all) {
     MPI_Win_lock_all(0, guarding);
   } else {
-    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, guarding), MPI_Win_flush(kTarget, guarding);
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, guarding), MPI_Win_flush(target, guarding);
   }
   cue(is("away") ? kWriter : kNext);
   while (is("away") && !is_marked("unlocked")) usleep(1000);
@@ -73,10 +74,10 @@ static void hold(MPI_File file) {
 static void take_over(MPI_File file) {
   int reports;
   await(kMate);
-  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, guarding);
-  MPIX_Win_reclaim_count(guarding, kTarget, &reports);
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, guarding);
+  MPIX_Win_reclaim_count(guarding, target, &reports);
   MPI_File_write_at(file, 0, "n", 1, MPI_CHAR, MPI_STATUS_IGNORE);
-  MPI_Win_unlock(kTarget, guarding);
+  MPI_Win_unlock(target, guarding);
   if (recovers()) cue(kMate), await(kMate);
   cue(kWriter);
 }
@@ -92,7 +93,11 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_split(MPI_COMM_WORLD, rank == kMate ? kWriter : rank, rank, &pair);
   MPI_File_open(pair, "record", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
-  MPI_Win_allocate(4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &guarding);
+  if (strcmp(argv[argc - 1], "mirrored") == 0) {
+    MPIX_Win_open("mutex", 4, 4, MPI_INFO_NULL, &guarding), target = 0;
+  } else {
+    MPI_Win_allocate(4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &guarding);
+  }
   MPI_Win_allocate(4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &unrelated);
   MPI_Win_set_errhandler(guarding, MPI_ERRORS_RETURN);
   MPI_Win_set_errhandler(unrelated, MPI_ERRORS_RETURN);
