@@ -83,7 +83,13 @@ class Outcome:
         self.lost_shares = {name: lost_seconds[name] / (teams * busy) for name in LOST}
         lost = {event["machine"]: event["host"] for event in events if event["event"] in LOSSES}
         self.healthy_machines_lost = (Counter(lost.values()) - self.struck).total()
-        failed = [event for event in events if event["event"] == "rank_failed"]
+        # A rank of a struck team may exit with its call's error before it is killed.
+        failed = [
+            event
+            for event in events
+            if event["event"] == "rank_failed"
+            and (settings.mending or not event.get("cause", "").startswith("exited"))
+        ]
         self.healthy_ranks_lost = len(self.summary.get("dropped_survivors", [])) + len(
             {event["rank"] for event in failed if event["host"] not in sick}
         )

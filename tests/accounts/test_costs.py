@@ -126,11 +126,14 @@ def test_only_the_aborts_of_teams_that_were_not_struck_are_listed(tool, tmp_path
         attempt = {"team": team, "attempt": 1, "first_rank": 2 * team}
         lines.append(line(1, "team_started", "a", **attempt))
         lines.append(line(5 + team, "rank_aborted", "abc"[team], rank=2 * team + 1, cause="failed"))
+        for rank, how in enumerate(["was killed", "exited with status 101"], 2 * team):
+            lines.append(line(8, "rank_failed", "abc"[team], rank=rank, cause=how))
         lines.append(line(9, "team_ended", "a", cause=cause, **attempt))
     (tmp_path / "events").write_text("".join(lines))
     report = tool.json("report", "events")
     assert [each["ranks"] for each in report["aborts"]] == [[3]]
-    assert report["other_events"] == {"rank_aborted": 2}
+    assert report["other_events"] == {"rank_aborted": 2, "rank_failed": 2}
+    assert sorted(each["ranks"] for each in report["losses"]) == [[0], [2], [3], [4]]
 
 
 def test_a_team_saves_sooner_once_a_rank_has_been_killed(mpi, tool, go):

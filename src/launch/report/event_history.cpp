@@ -79,7 +79,8 @@ class JobReader {
     } else if (event.kind == "job_ended") {
       if (!job_.end || !job_.end->majority) job_.end = event;
       forget_what_the_lost_said();
-    } else if (event.kind == "rank_failed") {
+    } else if (event.kind == "rank_failed" &&
+ !(event.cause.starts_with("exited") && follows_a_loss(event))) {
       add_ranks(history_.losses, event);
     } else if (event.kind == "rank_aborted" && !follows_a_loss(event)) {
       add_ranks(history_.aborts, event);
@@ -93,9 +94,9 @@ class JobReader {
     }
   }
 
-  // Once a team is struck, the calls of its other ranks fail.
-  bool follows_a_loss(const Event& abort) const {
-    const auto next = is_struck_.upper_bound(abort.ranks.empty() ? 0 : abort.ranks.front());
+  // Once a team is struck, the calls of its other ranks fail, and they may exit with the error.
+  bool follows_a_loss(const Event& error) const {
+    const auto next = is_struck_.upper_bound(error.ranks.empty() ? 0 : error.ranks.front());
     return next != is_struck_.begin() && std::prev(next)->second;
   }
 
