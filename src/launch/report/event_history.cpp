@@ -80,7 +80,7 @@ class JobReader {
       if (!job_.end || !job_.end->majority) job_.end = event;
       forget_what_the_lost_said();
     } else if (event.kind == "rank_failed" &&
- !(event.cause.starts_with("exited") && follows_a_loss(event))) {
+               !(event.cause.starts_with("exited") && follows_a_loss(event))) {
       add_ranks(history_.losses, event);
     } else if (event.kind == "rank_aborted" && !follows_a_loss(event)) {
       add_ranks(history_.aborts, event);
