@@ -124,7 +124,8 @@ class Loop final : public Engine, Machine::Host {
   void note_replaced(MachineId machine) override { machine_.note_replaced(machine); }
   const Key& run_name() const override { return run_name_; }
   protocol::checkpoint::Pacer& pacer() override { return machine_.pacer(); }
-  void note_saving_to_stop() override { arena_.page().is_saving_to_stop = true; }
+  void note_saving_to_stop(bool is_saving) override { arena_.page().is_saving_to_stop = is_saving; }
+  std::size_t ranks_in_sigterm() override { return arena_.page().ranks_in_sigterm; }
   protocol::Snapshot snapshot() override { return machine_.snapshot(); }
   protocol::MachineHealth health(MachineId id) const override { return machine_.health(id); }
   protocol::LinkLoad link_load() override { return machine_.link_load(); }

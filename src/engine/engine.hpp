@@ -84,7 +84,8 @@ class Engine {
 
   virtual protocol::checkpoint::Pacer& pacer() = 0;
   // Ranks that make State or Queue calls then ignore SIGTERM, and take no more tasks.
-  virtual void note_saving_to_stop() = 0;
+  virtual void note_saving_to_stop(bool is_saving) = 0;
+  virtual std::size_t ranks_in_sigterm() = 0;  // that wait a moment for that
   virtual protocol::Snapshot snapshot() = 0;
   virtual protocol::MachineHealth health(MachineId machine) const = 0;
   virtual protocol::LinkLoad link_load() = 0;

@@ -39,8 +39,7 @@ void Machine::attempt_ended(WorldId world, const AttemptResult& result) {
   post([=, this] {
     attempts_->scheduler().ended(AttemptId::of(directory_.world(world)), result);
     if (has_teams()) team_ended(world, result);
-    if (!has_teams() && result.cause == AttemptCause::kNone)
-      stores_.retire_member(AttemptId::of(directory_.world(world)).member);
+    if (!has_teams() && result.cause == AttemptCause::kNone) stores_.review_names();
     using enum wire::WorldFate;
     host_.write_world_fate(world, result.cause == AttemptCause::kNone ? kSucceeded : kFailed);
     if (result.cause == AttemptCause::kKilled || result.cause == AttemptCause::kStalled)

@@ -1,5 +1,6 @@
 #include "protocol/machine.hpp"
 
+#include "protocol/checkpoint/disk.hpp"
 #include "base/point.hpp"
 #include "protocol/cluster/datagram.hpp"
 #include "protocol/queue/tally.hpp"
@@ -18,7 +19,8 @@ Machine::Machine(Directory& directory, MachineId self, std::size_t links_per_pee
       membership_(directory, self, *this, running()) {
   add_local_ranks(kFirstWorld);
   LocalWorld& first = worlds_.at(kFirstWorld);
-  first.awaits_writes = host.disk() != nullptr;
+  // An ensemble's leader sees to that.
+  first.awaits_writes = host.disk() != nullptr && host.disk()->members == nullptr;
   if (first.ranks.empty()) errands_.emplace_back([this, &first] { announce_progress(first); });
   if (has_teams()) tell_membership(&Membership::start_teams);
 }
@@ -163,7 +165,7 @@ void Machine::checkpoint_event(const CheckpointEvent& event) {
     host_.checkpoint_event(event);
     if (event.save && event.save->is_progress) note_progress(event.save->rank);
     std::int32_t& code = worlds_.at(kFirstWorld).progress.exit_code;
-    if (event.left_unwritten && code == 0) code = LocalProgress::kSaveUnwritten;
+    if (event.left_unwritten && code == 0 && host_.disk()->members == nullptr) code = LocalProgress::kSaveUnwritten;
   });
 }
 

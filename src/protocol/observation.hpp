@@ -106,6 +106,7 @@ struct MirrorSnapshot {
   std::uint64_t bytes = 0;
   std::vector<MachineId> machines;  // that hold it, the host first
   TargetSnapshot lock;              // empty unless it has waiters or open reports
+  bool is_unwritten = false;        // to the checkpoint folder
   // Of a queue.
   std::int64_t tasks = 0;
   std::int64_t done = 0;

@@ -19,10 +19,6 @@ struct CheckpointName {
     text.copy(name.bytes.data(), kLongest);
     return name;
   }
-  // The names of a member of an ensemble start with this.
-  static std::string prefix_of_member(std::uint32_t member) {
-    return std::string("#").append(std::to_string(member)).append("/");
-  }
   std::string_view text() const { return {bytes.begin(), std::ranges::find(bytes, '\0')}; }
   auto operator<=>(const CheckpointName&) const = default;
 

@@ -9,6 +9,7 @@
 #include "launch/link/time_limit.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
+#include "protocol/attempt_host.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -209,8 +210,11 @@ void EngineProcess::finish() {
 }
 
 void EngineProcess::warn(const Json& verdict, bool is_member, bool ends_job) {
-  if (warned_at_ || ended_) return;
-  warned_at_ = clock_.running();
+  // A host's own signal may turn out to be the whole job's.
+  const bool is_wider = !warning_ends_job_ && verdict.at("status") == protocol::kUnfinishedStatus;
+  if ((warned_at_ && !is_wider) || ended_) return;
+  if (is_wider && is_ensemble_ && ordered_.is_null()) kill_at_.reset();
+  if (!warned_at_) warned_at_ = clock_.running();
   warning_ = verdict;
   warning_ends_job_ = ends_job;
   if (ends_job) channel_->send("job_ending", {{"verdict", verdict}});

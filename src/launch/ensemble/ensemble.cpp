@@ -8,6 +8,7 @@
 #include "base/clock.hpp"
 #include "base/format.hpp"
 #include "launch/ensemble/member_words.hpp"
+#include "launch/folder/checkpoint_folder.hpp"
 #include "launch/watch/printable.hpp"
 #include "launch/watch/records.hpp"
 
@@ -59,7 +60,11 @@ Ensemble::Ensemble(const Plan& plan, MachineId self, const Say& say)
       files_(new RealFileTree(plan.ensemble.state_dir)),
       claim_(plan, self, say,
              {[this](engine::Folder&) { return next_run_number(*files_); },
-              [this](engine::Folder&, std::uint32_t number) { begin_run(number); }}) {}
+              [this, &say](engine::Folder& own, std::uint32_t number) {
+  begin_run(number);
+  engine::Folder checkpoints(own.path_of(kCheckpointFiles));
+  open_catalog(say, plan_.saves, checkpoints, number);
+}}) {}
 
 void Ensemble::begin_run(std::uint32_t number) {
   const EnsemblePlan& wishes = plan_.ensemble;
@@ -70,12 +75,13 @@ void Ensemble::begin_run(std::uint32_t number) {
   StateFolder(*files_, number, self_).begin_run(model_of(plan_), run, names, wishes.retry_failed);
 }
 
-void Ensemble::begin() {
+protocol::checkpoint::Disk& Ensemble::begin() {
   files_->keep_to_present_folder();
   folder_ = new StateFolder(*files_, claim_.hold(), self_);
   scheduler_.emplace(folder_->read_start(), plan_.ensemble.leave_slow,
                      static_cast<ensemble::Scheduler::Host&>(*this));
   recorder_ = new Recorder(*folder_);
+  return start_disk();
 }
 
 void Ensemble::ended(protocol::AttemptId id, const protocol::AttemptResult& result) {
@@ -83,6 +89,7 @@ void Ensemble::ended(protocol::AttemptId id, const protocol::AttemptResult& resu
   scheduler_->ended(id, result);
   const ensemble::Member& member = scheduler_->history().members[id.member];
   const ensemble::Attempt& attempt = member.attempts.back();
+  if (attempt.ending == ensemble::Ending::kDone) retire_checkpoints(id.member);
   if (attempt.ending == ensemble::Ending::kDone && !scheduler_->is_leading() &&
       attempt.hosts.at(0) == machine_name(self_))
     done_lately_.push_back({member.name, attempt});
@@ -94,7 +101,8 @@ auto Ensemble::ending(const std::vector<protocol::MachineOffer>& offers) -> std:
   const bool may_pass =
       !recorder_->trouble().empty() &&
       clock_.running() - untroubled_at_ < from_seconds(plan_.limits.expel_after_s);
-  return may_pass ? std::nullopt : found;
+  if (!found || may_pass) return std::nullopt;
+  return recorder_->trouble().empty() ? after_last_writes(*found) : found;
 }
 
 AttemptSetup Ensemble::setup(protocol::AttemptId id) {
@@ -241,7 +249,7 @@ void Ensemble::finish(Json& outcome, bool was_concluded) {
   // It can come before the results that it rests on.
   const bool is_behind = is_leaders && agreed <= 1 && scheduler_->tally().left() > 0;
   const bool holds =
-      is_behind || agreed == protocol::kUnrunnableStatus || agreed == scheduler_->tally().status();
+      is_behind || outcome.value("reason", "") == kUnwrittenReason || agreed == protocol::kUnrunnableStatus || agreed == scheduler_->tally().status();
   const int status = counts && holds ? agreed : kUnfinishedStatus;
   outcome["ensemble_status"] = status;
   if (!counts) return;

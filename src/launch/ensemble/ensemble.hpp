@@ -9,6 +9,8 @@
 #include "launch/folder/folder_claim.hpp"
 #include "launch/link/json.hpp"
 #include "launch/machine/ensemble_share.hpp"
+#include "launch/machine/live_survey.hpp"
+#include "protocol/checkpoint/disk.hpp"
 #include "protocol/ensemble/scheduler.hpp"
 
 namespace tidelock::launch {
@@ -19,12 +21,16 @@ bool is_running(const std::string& folder, const ensemble::Run& last);
 
 class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
  public:
+  static constexpr const char* kLastWrites = "last_writes";  // the leader's question
+
   // These two may block, and throw a message for the user. The roll call comes between them.
   Ensemble(const Plan& plan, MachineId self, const Say& say);
-  void begin();
+  protocol::checkpoint::Disk& begin();
+  void start(engine::Engine& engine) { last_writes_.emplace(plan_, self_, engine, kLastWrites); }
 
   void started(const protocol::AttemptStart& start) override {
     holds_.started(start.id);
+    disk_->closing = false;
     scheduler_->started(start);
   }
   void ended(protocol::AttemptId id, const protocol::AttemptResult& result) override;
@@ -55,8 +61,12 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   FolderClaim& claim() { return claim_; }
   // For another host's FolderWatch. Begins a write and a sync, and returns how many syncs are done.
   std::uint64_t try_folder();
+  // The run is about to end. Says how far this machine is with what the members have saved.
+  Json write_last_saves();
 
  private:
+  static constexpr const char* kUnwrittenReason = "a mirrored window or queue could not be written";
+
   ensemble::Date date() const override;
   std::string machine_name(MachineId machine) const override {
     return machine < plan_.hosts.size() ? plan_.hosts[machine].name : "";  // it is being added
@@ -67,6 +77,11 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   bool has_recorded_all() const override { return recorder_->is_idle(); }
   std::string folder_trouble() const override { return recorder_->trouble(); }
 
+  // member_checkpoints.cpp has these three.
+  protocol::checkpoint::Disk& start_disk();
+  void retire_checkpoints(std::uint32_t index);
+  std::optional<Ending> after_last_writes(const Ending& ending);
+
   void begin_run(std::uint32_t number);
   void tell_of_failures();
   void watch_folder();
@@ -75,10 +90,12 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
 
   const Plan& plan_;
   const MachineId self_;
-  RealFileTree* files_;  // these three last as long as the process
+  RealFileTree* files_;  // these four last as long as the process
   StateFolder* folder_ = nullptr;
   Recorder* recorder_ = nullptr;
+  protocol::checkpoint::Disk* disk_ = nullptr;
   FolderClaim claim_;
+  std::optional<LiveSurvey> last_writes_;
   std::optional<ensemble::Scheduler> scheduler_;
   ensemble::Holds holds_;
   RunningClock clock_{read_clock, 1s};

@@ -93,6 +93,7 @@ std::vector<Option> all_options() {
   const Strings shared = split(
       "--machines -f -H --self --key-file --port --iface --launcher --launcher-exec --fanout "
       "--start-timeout --timeout --linger --expel-after --hold-limit --initial-errhandler -x -genv "
+      "--grace --checkpoint-every --checkpoint-keep --restore-before "
       "-env --map-by --bind-to --events -disable-auto-cleanup -envall -envlist --mca -h",
       " ");
   std::vector<Option> all = own_options();

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/format.hpp"
+#include "protocol/disk/catalog_writer.hpp"
 #include "protocol/disk/checksum.hpp"
 #include "protocol/disk/names.hpp"
 
@@ -203,6 +204,8 @@ std::uint32_t next_run_number(FileTree& files) {
   for (const std::string& name : files.list(kRunFiles)) {
     last = std::max({last, run_of_drafts(name), run_of_log(name)});
   }
+  for (const std::string& name : files.list(run_file(kCheckpointFiles)))
+    last = std::max(last, protocol::disk::job_that_made(name));
   return last + 1;
 }
 
@@ -253,6 +256,7 @@ void StateFolder::shut_out_earlier_runs() {
   files_.make_folder(kRunFiles);
   files_.make_folder(writer_folder(run_));
   files_.make_folder(drafts_);
+  files_.make_folder(run_file(kCheckpointFiles));
   files_.sync("");
   files_.sync(kRunFiles);
   for (const std::string& name : files_.list(kRunFiles)) {
@@ -380,6 +384,10 @@ void StateFolder::try_writing() {
   const std::string name = formatted("{}/{}-{}", drafts_, self_, ++drafts_made_);
   publish(name, [&](const std::string& draft) { files_.append(draft, "room"); });
   files_.remove(name);
+}
+
+bool StateFolder::has_recorded(const MemberAttempt& done) {
+  return files_.read(outer_mark(done.member)) && !lacks_link(done.member, done.attempt);
 }
 
 // Only a change is sure to reach an NFS server.

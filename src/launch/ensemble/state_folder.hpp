@@ -16,6 +16,8 @@ namespace tidelock::launch {
 
 // The subfolder with the files of the runs.
 inline constexpr const char* kRunFiles = ".tidelock";
+// The checkpoint folder within that.
+inline constexpr const char* kCheckpointFiles = "checkpoints";
 
 // At any time, also during a run. None if no run has begun there.
 std::optional<ensemble::History> read_history(FileTree& files);
@@ -52,6 +54,8 @@ class StateFolder {
                          std::uint32_t prepared = 0);
   // Fails if the run has lost the folder, or that has no room.
   void try_writing();
+  // Whether a later run would know that this attempt has succeeded.
+  bool has_recorded(const MemberAttempt& done);
 
   // The rest are for one thread.
   void confirm();

@@ -30,7 +30,14 @@ void tell_of_going_back(const Say& say, const disk::Catalog& catalog, std::uint3
                 list_names(lacking), step));
 }
 
-void open_catalog(const Say& say, const KeptSaves& saves, engine::Folder& folder,
+void open_folder(const Say& say, const KeptSaves& saves, engine::Folder& folder, std::uint32_t job) {
+  if (open_catalog(say, saves, folder, job) == 0 && disk::list_images(folder).empty())
+    say(folder.path_of("") + " is new or empty, so there is no checkpoint to restore");
+}
+
+}  // namespace
+
+std::optional<std::size_t> open_catalog(const Say& say, const KeptSaves& saves, engine::Folder& folder,
                   std::uint32_t job) {
   disk::CatalogWriter writer(folder, {job, 0});
   try {
@@ -38,31 +45,32 @@ void open_catalog(const Say& say, const KeptSaves& saves, engine::Folder& folder
   } catch (const FileError& error) {
     const disk::Contents contents = read_contents(folder);
     if (contents.catalog || contents.is_new()) throw;
-    return say(formatted(
+    say(formatted(
         "{}{}; no checkpoint can be read from that folder or written to it", error.what(),
         error.code() == FileError::kUnmatched ? "" : ", and the other copy is no better"));
-  }
-  if (writer.catalog()->entries.empty() && disk::list_images(folder).empty()) {
-    say(folder.path_of("") + " is new or empty, so there is no checkpoint to restore");
+    return std::nullopt;
   }
   if (saves.restore_before >= 0)
     tell_of_going_back(say, *writer.catalog(), job, saves.restore_before);
+  return writer.catalog()->entries.size();
 }
 
-}  // namespace
+void keep_saves(protocol::checkpoint::Disk& disk, const KeptSaves& saves) {
+  disk.keep = saves.keep;
+  if (saves.restore_before >= 0) disk.restore_before = saves.restore_before;
+}
 
 CheckpointFolder::CheckpointFolder(const Plan& plan, MachineId self, const Say& say)
     : self_(self),
       slots_(plan.hosts[self].planned_slots()),
       saves_(plan.saves),
       claim_(*new FolderClaim(
-          plan, self, say, {disk::next_job_number, std::bind_front(open_catalog, say, saves_)})) {}
+          plan, self, say, {disk::next_job_number, std::bind_front(open_folder, say, saves_)})) {}
 
 protocol::checkpoint::Disk& CheckpointFolder::start_disk() {
   auto* disk = new engine::DiskThreads(claim_.folder(), claim_.hold(), self_, slots_);
   disk->owner_file = claim_.own_file();
-  disk->keep = saves_.keep;
-  if (saves_.restore_before >= 0) disk->restore_before = saves_.restore_before;
+  keep_saves(*disk, saves_);
   // The disk's own threads may all be busy with a restore.
   std::thread([&claim = claim_, leads = leads_] {
     for (;; std::this_thread::sleep_for(kConfirmEvery)) {

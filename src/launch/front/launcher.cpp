@@ -266,6 +266,7 @@ class Launcher {
     } else if (type == "saving") {
       has_savers_ |= message.at("has_savers").get<bool>();
       agent.is_saved = message.at("is_saved");
+      is_stopping_ |= message.at("is_stopping").get<bool>();
     } else if (type == "stopped") {
       agent.stopped = message.at("stopped");
     } else if (type == "suspended") {
@@ -415,7 +416,8 @@ class Launcher {
   void follow_warning() {
     Json verdict = *result_.foretold();
     const bool is_time_limit = verdict.at("status") == kTimeLimitStatus;
-    const bool saves = has_savers_ && (is_time_limit || !plan_.self);
+    const bool saves = is_stopping_ || (has_savers_ && (is_time_limit || !plan_.self));
+    if (is_stopping_ && !is_time_limit) verdict["reason"] = kEndedOnAllHosts;
     if (saves && !is_time_limit) {
       verdict["status"] = protocol::kUnfinishedStatus;
       result_.foretell(verdict);
@@ -587,6 +589,7 @@ class Launcher {
   bool told_no_contact_ = false;
   int interrupted_by_ = 0;
   bool has_savers_ = false;        // see LastSaves
+  bool is_stopping_ = false;       // likewise: the whole job, and not only this host's share
   std::optional<Time> warned_at_;  // for SIGTERM or the time limit
   std::optional<Time> terminated_at_;
   std::optional<Time> stop_by_;  // after Ctrl-Z

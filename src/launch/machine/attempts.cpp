@@ -11,6 +11,7 @@
 #include "base/local_socket.hpp"
 #include "launch/link/pulse.hpp"
 #include "launch/machine/command_paths.hpp"
+#include "protocol/checkpoint/pacer.hpp"
 #include "protocol/disk/files.hpp"
 
 namespace tidelock::launch {
@@ -376,6 +377,27 @@ void Attempts::warn_attempt(WorldId world, AttemptCause cause) {
   if (attempt.step == AttemptStep::kPrepare ||
       (attempt.step == AttemptStep::kCheck && cause == AttemptCause::kStalled))
     attempt.doom_at = clock_.running();
+  protocol::checkpoint::Pacer& pacer = engine_->pacer();
+  for (const Rank rank : pacer.enlisted()) {
+    if (engine_->directory().world_of(rank) != world) continue;
+    attempt.savers.push_back(rank);
+    ranks_.spare(rank);
+    if (pacer.offers(rank)) pacer.ask_to_save(rank);
+  }
+}
+
+// Ranks that have finalized may yet finish the member, and the rest may have SIGTERM to see to.
+bool Attempts::has_saved(WorldId world, const Attempt& attempt) const {
+  if (attempt.savers.empty() || attempt.step) return false;
+  bool any_runs = false;
+  for (const RankProcesses::View& view : ranks_.views()) {
+    if (engine_->directory().world_of(view.rank) != world || engine_->rank_finalized(view.rank))
+      continue;
+    if (std::ranges::count(attempt.savers, view.rank) == 0 || engine_->pacer().owes_save(view.rank))
+      return false;
+    any_runs = true;
+  }
+  return any_runs;
 }
 
 void Attempts::kill_attempt(WorldId world, AttemptCause /*cause*/) {
@@ -425,7 +447,8 @@ void Attempts::tick() {
     const WorldEntry& entry = engine_->directory().world(world);
     if (!attempt.dismiss_at) watch(world, attempt);
     if (is_due(attempt.dismiss_at) && !is_closed_) ranks_.dismiss(entry.first, entry.end);
-    if (is_due(attempt.doom_at) && !*attempt.is_killed) engine_->doom_attempt(world, {});
+    if (!*attempt.is_killed && (is_due(attempt.doom_at) || has_saved(world, attempt)))
+ engine_->doom_attempt(world, {});
     if (const auto verdict = attempt.verdict) conclude_step(world, *verdict);
     if (is_due(attempt.give_up_step_at) && attempt.step && !attempt.verdict)
       end_step(world, {.status = 1});

@@ -412,12 +412,21 @@ void RankProcesses::spare(Rank rank) {
     found->second.spared = true;
 }
 
+void RankProcesses::stop_sparing() {
+  for (auto& [rank, process] : processes_) {
+    if (!std::exchange(process.spared, false)) continue;
+    if (std::exchange(process.dismissed, false) || warned_ || has_srun_tasks_)
+      process.dismissed = signal(rank, can_save(process) ? SIGTERM : SIGKILL);
+  }
+}
+
 bool RankProcesses::are_all_spared() const {
   return std::ranges::all_of(
       processes_, [](const auto& each) { return each.second.spared || each.second.ended; });
 }
 
 void RankProcesses::dismiss_for_good() {
+  if (has_srun_tasks_) stop_sparing();  // so that each can exit with the job's status
   for (auto& [rank, process] : processes_) {
     if (!process.spared || process.ended) continue;
     // Its script first, which would go on as if the program had finished.

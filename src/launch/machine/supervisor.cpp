@@ -89,7 +89,10 @@ class MachineSupervisor final : public engine::Supervisor {
     accountant_.start(engine, teams_                 ? &teams_->history()
                               : ensemble_ != nullptr ? &ensemble_->history()
                                                      : nullptr);
-    desk_.emplace(plan_, self_, engine, poller_, ranks_, agent_, ensemble_, accountant_);
+    if (disk_ != nullptr) last_saves_.emplace(plan_, self_, engine, *disk_, ranks_, agent_, events_);
+    if (ensemble_ != nullptr) ensemble_->start(engine);
+    desk_.emplace(plan_, self_, engine, poller_, ranks_, agent_, ensemble_, accountant_,
+                  last_saves_ ? &*last_saves_ : nullptr);
     engine.poller().watch(poller_.fd(), EPOLLIN, [this](std::uint32_t) {
       if (poller_.wait(0s)) poller_.dispatch();
     });
@@ -98,7 +101,6 @@ class MachineSupervisor final : public engine::Supervisor {
     ranks_.prepare(plan_, engine);
     if (attempts_) attempts_->start(engine, lifeline_);
     if (teams_) teams_->start(engine);
-    if (folder_) last_saves_.emplace(engine, *disk_, ranks_, agent_);
   }
 
   void start_ranks() override {
@@ -208,6 +210,7 @@ class MachineSupervisor final : public engine::Supervisor {
 
   void lock_event(const protocol::LockEvent& event) override { events_.lock_event(event); }
   void checkpoint_event(const protocol::CheckpointEvent& event) override {
+    if (event.left_unwritten && ensemble_ != nullptr) disk_->gave_up = true;
     events_.checkpoint_event(event);
   }
   void admin_connected(Fd connection) override { desk_->admit(std::move(connection)); }
@@ -231,11 +234,11 @@ class MachineSupervisor final : public engine::Supervisor {
                                          [this] { agent_.send("terminated"); }});
   }
   protocol::AttemptHost* begin_attempts() {
-    if (ensemble_ != nullptr) ensemble_->begin();
     if (teams_) return &*teams_;
     return attempts_ ? &*attempts_ : nullptr;
   }
   protocol::checkpoint::Disk* start_disk() {
+    if (ensemble_ != nullptr) return disk_ = &ensemble_->begin();
     return disk_ = folder_ ? &folder_->start_disk() : nullptr;
   }
 
@@ -247,11 +250,12 @@ class MachineSupervisor final : public engine::Supervisor {
       outcome["failed_ranks"] = Json::array();  // each attempt has had its own end
     if (plan_.has_attempts() && outcome.at("expelled") && !outcome.at("retired"))
       outcome["status"] = protocol::kUnfinishedStatus;
-    if (last_saves_) last_saves_->name_unwritten(events_);
+    const bool has_written_all = ensemble_ != nullptr && verdict.all_ended;
+    if (last_saves_ && !has_written_all) last_saves_->name_unwritten();
     if (disk_ != nullptr && disk_->unwritten > 0 && outcome.at("majority")) {
       events_.checkpoint_event(
           {.trouble = "the job ended before the last save of a checkpoint was known to be in " +
-                      plan_.checkpoint_dir});
+                      given_path(plan_)});
     }
     if (teams_) outcome["was_told_to_end"] = teams_->is_closing();
     if (ensemble_ != nullptr) ensemble_->finish(outcome, verdict.all_ended);
@@ -283,6 +287,7 @@ class MachineSupervisor final : public engine::Supervisor {
   void on_order(const std::string& type, const Json& message) {
     if (engine_ == nullptr) return;
     if (type == "abort") engine_->abort_job({message.at("status"), message.at("reason")});
+    if (last_saves_ && (type == "close_slots" || type == "warn")) last_saves_->warn_host();
     if (attempts_ && type == "close_slots") attempts_->expect_close();
     if (attempts_ && type == "warn") attempts_->close();
     if (teams_ && type == "close_slots") teams_->expect_close();
@@ -303,7 +308,7 @@ class MachineSupervisor final : public engine::Supervisor {
   // A job that is complete has nothing to save, and only stays for the sake of silent machines.
   void prepare_for_end(const Json& verdict) {
     ranks_.note_job_ending();
-    if (last_saves_) last_saves_->begin();
+    if (last_saves_) last_saves_->end_job(verdict);
     is_out_of_time_ = verdict.at("status") == kTimeLimitStatus;
     if (is_out_of_time_ && !engine_->is_job_running())
       engine_->abort_job({kTimeLimitStatus, verdict.at("reason")});

@@ -24,7 +24,7 @@ using mpi::port::kSrunOptionsVariable;
 constexpr const char* kUnknownCommand = "(the differing commands of srun's tasks)";
 // srun has settled what the other options of mpiexec are for.
 constexpr std::array kOptions{"--checkpoint-dir", "--checkpoint-every", "--checkpoint-keep",
-                              "--events",         "--expel-after",      "--hold-limit",
+                              "--events",         "--expel-after",      "--grace", "--hold-limit",
                               "--iface",          "--key-file",         "--port",
                               "--restore-before", "--start-timeout",    "--timeout"};
 

@@ -1,11 +1,13 @@
 #include "launch/tool/checkpoints.hpp"
 
 #include <fmt/chrono.h>
+#include <unistd.h>
 
 #include <set>
 
 #include "base/format.hpp"
 #include "engine/disk/folder.hpp"
+#include "launch/ensemble/state_folder.hpp"
 #include "launch/link/json.hpp"
 #include "launch/system/user_error.hpp"
 #include "launch/watch/printable.hpp"
@@ -115,7 +117,8 @@ std::string as_table(const Json& found) {
 }  // namespace
 
 bool show_checkpoints(const std::string& path, bool as_json) {
-  engine::Folder folder(path);
+  const std::string of_members = formatted("{}/{}/{}", path, kRunFiles, kCheckpointFiles);
+  engine::Folder folder(access(of_members.c_str(), F_OK) == 0 ? of_members : path);
   const Json found = inspect(folder);
   fmt::print("{}", as_json ? to_text(found, 2) + "\n" : as_table(found));
   std::fflush(stdout);

@@ -10,7 +10,6 @@
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/teams.hpp"
 #include "mpi/port/waiting.hpp"
-#include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi::checkpoint {
 namespace {
@@ -38,18 +37,6 @@ void take_result(const wire::Record& record) {
     note_seen(call.name, result.facts.edition);
   if (call.task == Task::kRestore && (is_done || result.outcome == Outcome::kMissing))
     port::note_restored(call.name.text(), is_done ? result.step : -1, Time(result.facts.age_ns));
-}
-
-// Each member of an ensemble has names of its own. One that is then too long ends in its hash.
-Name in_job(const Name& name) {
-  if (!port::is_in_ensemble()) return name;
-  std::string text = Name::prefix_of_member(port::attempt_of(port::my_rank()).member);
-  text += name.text();
-  if (text.size() >= Name::kLongest) {
-    const std::string hash = formatted("~{:016x}", std::hash<std::string>()(text));
-    text = text.substr(0, Name::kLongest - hash.size()) + hash;
-  }
-  return Name::of(text);
 }
 
 std::optional<Error> obstacle(const Comm* members) {
@@ -99,9 +86,7 @@ void check(Outcome outcome, const Name& name) {
     case Outcome::kRefused:
       throw Error(MPI_ERR_OTHER, "another rank could not lock its own segment");
     case Outcome::kNoFolder:
-      throw Error(MPI_ERR_UNSUPPORTED_OPERATION, "{}",
-                  port::is_in_ensemble() ? "the checkpoints of an ensemble are kept only in memory"
-                                         : "the job was started without --checkpoint-dir");
+      throw Error(MPI_ERR_UNSUPPORTED_OPERATION, "the job was started without --checkpoint-dir");
     case Outcome::kNoSpace:
       throw Error(MPI_ERR_NO_SPACE, "the checkpoint folder has no room for '{}'", name.text());
     case Outcome::kFileError:
@@ -116,9 +101,7 @@ void check(Outcome outcome, const Name& name) {
 CheckpointCall::CheckpointCall(const wire::CheckpointCall& call) : id_(call.call) {
   port::listeners.checkpoints = take_result;
   calls[id_] = {call.name, call.task, read_clock()};
-  wire::CheckpointCall sent = call;
-  sent.name = in_job(call.name);
-  port::tell_engine(sent);
+  port::tell_engine(call);
 }
 
 CheckpointCall::~CheckpointCall() { end(); }

@@ -46,16 +46,6 @@ bool prepare_to_stay() {
   return true;
 }
 
-// The exec ends the program's other threads, and frees its memory. It is safe in a signal handler.
-void stay_without_program(std::uint8_t status) {
-  if (!prepare_to_stay()) return;
-  dup2(task->socket.get(), STDIN_FILENO);
-  std::array<char, 4> number{};
-  std::to_chars(number.data(), &number.back(), status);
-  execl(task->mpiexec.c_str(), task->mpiexec.c_str(), task->stay_option.c_str(), number.data(),
-        nullptr);
-}
-
 void flush_and_stay(int status, void* /*unused*/) {
   __fsetlocking(stdin, FSETLOCKING_BYCALLER);  // a thread that waits for input holds its lock
   std::fflush(nullptr);
@@ -104,6 +94,19 @@ void join_srun_step() {
 }
 
 bool is_srun_task() { return task != nullptr; }
+
+void stay_without_program(std::uint8_t status) {
+  if (!prepare_to_stay()) return;
+  dup2(task->socket.get(), STDIN_FILENO);
+  std::array<char, 4> number{};
+  std::to_chars(number.data(), &number.back(), status);
+  execl(task->mpiexec.c_str(), task->mpiexec.c_str(), task->stay_option.c_str(), number.data(),
+        nullptr);
+}
+
+bool program_takes_sigterm() {
+  return !has_handler(SIGTERM, SIG_DFL) && !has_handler(SIGTERM, stay_after_signal);
+}
 
 void stay_after_sigterm() {
   if (has_handler(SIGTERM, SIG_DFL)) std::signal(SIGTERM, stay_after_signal);

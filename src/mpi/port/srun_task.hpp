@@ -34,6 +34,10 @@ bool is_srun_task();
 // Slurm kills the engine once the node's tasks have ended, so a task stays until the job is over.
 // exit() sees to that by itself. Before _exit(), call this, which is safe in a signal handler.
 void stay_as_srun_task(int status);
+// The same by an exec, which ends the program's other threads and frees its memory. It returns in
+// any other process than a task.
+void stay_without_program(std::uint8_t status);
+bool program_takes_sigterm();  // or ignores it
 // For a task that saves checkpoints. If SIGTERM would kill it, it then ends only its program.
 void stay_after_sigterm();
 

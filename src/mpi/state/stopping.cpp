@@ -31,9 +31,15 @@ void on_sigterm(int /*signal*/, siginfo_t* info, void* /*context*/) {
   const bool is_rank = getpid() == enlisted_process;
   const bool may_be_for_all =
       is_rank && info->si_pid != port::channel.page->engine_pid && info->si_pid != enlisted_process;
-  for (int i = 0; i < kLooks && may_be_for_all && !is_stopping(); ++i) poll(nullptr, 0, 10);
-  errno = error;
-  if (may_be_for_all && is_stopping()) return;
+  if (may_be_for_all) {
+    ++port::channel.page->ranks_in_sigterm;
+    for (int i = 0; i < kLooks && !is_stopping(); ++i) poll(nullptr, 0, 10);
+    --port::channel.page->ranks_in_sigterm;
+    errno = error;
+    if (is_stopping()) return;
+  }
+  // A task that has saved exits with the job's status.
+  port::stay_without_program(is_stopping() ? 0 : 128 + SIGTERM);
   (void)std::signal(SIGTERM, SIG_DFL);
   (void)std::raise(SIGTERM);
 }
@@ -43,10 +49,8 @@ void on_sigterm(int /*signal*/, siginfo_t* info, void* /*context*/) {
 void enlist() {
   if (std::exchange(is_enlisted, true)) return;
   note_nothing_to_save({});
+  if (port::channel.page->folder_job == 0 || port::program_takes_sigterm()) return;
   struct sigaction action {};
-  sigaction(SIGTERM, nullptr, &action);
-  if (port::channel.page->folder_job == 0 || port::is_srun_task() || action.sa_handler != SIG_DFL)
-    return;
   enlisted_process = getpid();
   action.sa_sigaction = on_sigterm;
   action.sa_flags = SA_SIGINFO | SA_RESTART;

@@ -1,6 +1,7 @@
 #include "protocol/checkpoint/cataloguer.hpp"
 
 #include "protocol/checkpoint/disk.hpp"
+#include "protocol/checkpoint/member_saves.hpp"
 #include "protocol/disk/catalog_writer.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -9,6 +10,7 @@ namespace {
 using disk::CatalogWriter;
 using disk::PackId;
 
+constexpr Time kTidyEvery = 100ms;
 constexpr std::size_t kLocationsAtOnce = 1024;
 static_assert(kLocationsAtOnce * sizeof(disk::Location) < wire::kMaxBodyBytes - 1024);
 
@@ -39,10 +41,31 @@ struct Cataloguer::Batch {
 struct Cataloguer::Books {
   void work(Batch& batch) {
     const std::lock_guard lock(shared.catalog_mutex);
+    if (is_unused(batch)) return;
     serve(batch);
+    const bool is_tidy = shared.members != nullptr && drop_spent(batch);
     sweep(batch);
     const disk::Catalog* catalog = writer.catalog();
     shared.catalogued = catalog != nullptr ? disk::JobsSaves(*catalog, job) : disk::JobsSaves();
+    if (shared.members != nullptr) shared.members->note_catalog(is_tidy ? catalog : nullptr);
+  }
+
+  // Most ensembles save nothing, and need hear of no trouble with this folder.
+  bool is_unused(const Batch& batch) const try {
+    return shared.members != nullptr && batch.items.empty() && writer.catalog() == nullptr &&
+           std::ranges::none_of(files.list(), [](const std::string& name) { return disk::pack_named(name).has_value(); });
+  } catch (const disk::FileError&) {
+    return true;
+  }
+
+  // Returns false if that has failed.
+  bool drop_spent(Batch& batch) {
+    const auto drop = [&] {
+      std::vector<CatalogWriter::Change> drops;
+      for (const Name& name : shared.members->spent_in(*writer.catalog())) drops.push_back({name});
+      if (!drops.empty()) writer.commit(drops);
+    };
+    return writer.catalog() != nullptr && batch.attempt(drop) == Outcome::kDone;
   }
 
   void serve(Batch& batch) {
@@ -203,7 +226,17 @@ void Cataloguer::start_batch() {
   run(batch);
 }
 
+bool Cataloguer::has_stale_saves() const {
+  return post_.disk->members != nullptr && post_.disk->members->has_stale();
+}
+
+bool Cataloguer::wants_tick() const { return held_back_ != nullptr || has_stale_saves(); }
+
 void Cataloguer::tick() {
+  if (!busy_ && post_.now >= tidy_at_ && has_stale_saves()) {
+    tidy_at_ = post_.now + kTidyEvery;
+    start_batch();
+  }
   if (held_back_ && post_.host.is_settled(question_)) run(std::exchange(held_back_, nullptr));
 }
 

@@ -14,7 +14,7 @@ class Cataloguer {
 
   void receive(const Name& name, const Request& request);
   void receive(const Name& name, const Part& part);
-  bool wants_tick() const { return held_back_ != nullptr; }
+  bool wants_tick() const;
   void tick();
 
  private:
@@ -35,6 +35,7 @@ class Cataloguer {
   struct Books;
 
   bool supersedes(const Name& name, Serial serial);
+  bool has_stale_saves() const;
   void start_batch();
   void run(const std::shared_ptr<Batch>& batch);
   void finish(const Batch& batch);
@@ -51,6 +52,7 @@ class Cataloguer {
   std::string trouble_;               // that was told last
   std::shared_ptr<Batch> held_back_;  // until that question of its membership is settled
   std::uint64_t question_ = 0;
+  Time tidy_at_{};
 };
 
 }  // namespace tidelock::protocol::checkpoint

@@ -31,6 +31,7 @@ struct EndedSave {
 
 class BlockPool;
 class Disk;
+class MemberSaves;
 class Pacer;
 class Room;
 class SendQueue;

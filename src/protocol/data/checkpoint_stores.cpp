@@ -2,7 +2,10 @@
 
 #include <system_error>
 
+#include "base/attempt_id.hpp"
 #include "protocol/checkpoint/arrays.hpp"
+#include "protocol/checkpoint/disk.hpp"
+#include "protocol/checkpoint/member_saves.hpp"
 #include "protocol/checkpoint/block_pool.hpp"
 #include "protocol/checkpoint/pacer.hpp"
 #include "protocol/checkpoint/store.hpp"
@@ -56,9 +59,7 @@ struct CheckpointStores::Local final : checkpoint::Host {
            (all.ends_.is_fenced(rank) || directory.world(directory.world_of(rank)).has_ended);
   }
   bool is_retired(const wire::CheckpointName& name) override {
-    turn->stop_writing();
-    const std::lock_guard lock(all.mutex_);
-    return all.retired_.contains(name.text().substr(0, name.text().find('/') + 1));
+    return all.members() != nullptr && all.members()->is_retired(name);
   }
   void save_ended(const checkpoint::EndedSave& save) override { all.save_ended(save); }
   Time shared_time() override { return all.context_.lease_clock.read(turn->now); }
@@ -232,6 +233,10 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
   }
   auto asked = record.as<wire::CheckpointCall>();
   if (!asked || !asked->is_sound()) return false;
+  if (members() != nullptr) {
+    const WorldEntry& world = context_.directory.world(context_.directory.world_of(rank));
+    asked->name = members()->in_job(AttemptId::of(world).member, asked->name);
+  }
   if (asked->task >= Task::kEnlist) {
     pace(turn, rank, *asked);
     return true;
@@ -369,11 +374,11 @@ void CheckpointStores::write_off_failures() {
   }
 }
 
-void CheckpointStores::retire_member(std::uint32_t member) {
-  {
-    const std::lock_guard lock(mutex_);
-    retired_.insert(wire::CheckpointName::prefix_of_member(member));
-  }
+checkpoint::MemberSaves* CheckpointStores::members() const {
+  return host_.disk() != nullptr ? host_.disk()->members : nullptr;
+}
+
+void CheckpointStores::review_names() {
   for (Local* held : by_slot_) {
     if (held != nullptr) held->run_in_store([held] { held->store.review_names(); });
   }

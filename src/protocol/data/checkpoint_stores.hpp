@@ -66,7 +66,7 @@ class CheckpointStores {
   // Calls it now or in a tick, once every list here is held by those that the news so far calls
   // for.
   void when_lists_rest(std::function<void()> action);
-  void retire_member(std::uint32_t member);  // of an ensemble, with all its checkpoints
+  void review_names();  // a member of an ensemble is done, and its checkpoints go
   void tick();
   // This machine is draining, and no copy or list depends on it any more.
   bool is_drained();
@@ -89,6 +89,7 @@ class CheckpointStores {
   bool has_room_for(std::size_t bytes);
   void count_machines();
   void bring_up_to_date(Local& held);
+  checkpoint::MemberSaves* members() const;  // null outside an ensemble
   void check_lists();
   void tick_pool();
   void mark(std::set<MachineId>& marked, MachineId machine, bool is_marked);
@@ -122,7 +123,6 @@ class CheckpointStores {
   std::set<MachineId> draining_;
   std::set<MachineId> slow_;
   std::set<MachineId> written_off_;
-  std::set<std::string, std::less<>> retired_;  // prefixes of names
   std::uint32_t established_ = 0;               // machines
 };
 

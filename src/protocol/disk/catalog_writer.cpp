@@ -21,13 +21,15 @@ void keep_aside(Files& files, const std::string& name, const std::string& copy_n
 
 }  // namespace
 
+std::uint32_t job_that_made(const std::string& file) {
+  if (const auto tenure = tenure_named(file)) return tenure->job;
+  if (const auto pack = pack_named(file)) return pack->tenure.job;
+  return ImageId::of(file).value_or(ImageId{}).job;
+}
+
 std::uint32_t next_job_number(Files& files) {
   std::uint32_t last = 0;
-  for (const std::string& name : files.list()) {
-    if (const auto tenure = tenure_named(name)) last = std::max(last, tenure->job);
-    if (const auto pack = pack_named(name)) last = std::max(last, pack->tenure.job);
-    if (const auto image = ImageId::of(name)) last = std::max(last, image->job);
-  }
+  for (const std::string& name : files.list()) last = std::max(last, job_that_made(name));
   // A pack that is missing keeps its name, so that no new one is taken for it.
   for (const PackId& pack : read_contents(files).packs) last = std::max(last, pack.tenure.job);
   return last + 1;

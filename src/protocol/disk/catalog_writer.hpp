@@ -12,6 +12,8 @@
 
 namespace tidelock::protocol::disk {
 
+// Going by its name. Zero for a file of any other kind.
+std::uint32_t job_that_made(const std::string& file);
 // Higher than any in the folder. It is the job's that makes the subfolder of its first term.
 std::uint32_t next_job_number(Files& files);
 
