@@ -86,9 +86,8 @@ The first try gave other numbers, with status 0. It began the loop later but lef
 
 ## What is not built
 
-- **Members' saves on disk.** A folder gives every machine disk threads and a last round of writes, and an ensemble ends by another path. Their names are in memory only.
-- **`--checkpoint-keep` and `--restore-before`.** The catalog has one entry for each name, so they need version 2 of the folder.
 - **No save waits more than 5 s for a silent machine.** A list is committed only once *all* its successors have it, which is what lets any one of them take over. So a silent registrar or successor holds a call until it returns or is expelled. With teams that is about 4 s. In other jobs it needs lists that commit on a majority.
-- **A queue that is not on disk at the end of the grace** gets a general line, and is not named.
 
 Two running teams that offered one name restored each other's arrays. [A later entry](who-may-save.md) has the guard.
+
+Kept saves, members' saves on disk and the end without one launcher came [later too](last-saves.md).

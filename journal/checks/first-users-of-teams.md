@@ -30,7 +30,7 @@ Three of the chains overran the driver's 45 s. They had 48 ranks and saved every
 | With the first listing of `mirrored-windows.md`, a team that was killed under the lock ended the whole job with 106 | 1 of 1 | The listing repairs (`837cce69`), and survived |
 | A damaged image of a queue gave 75, on which a batch script tries again, and a false message | 1 of 1 | Fixed (`ab0816c1`), and tried again |
 | `Work not saved` on disk counted from the attempt's start once a task had a save in memory, though earlier results were on disk: 13.5 s for about 0.5 s | 3 of 3 | Fixed (`a236fc9f`) for tasks that save. After a task of 6 s with no save, one that saves at once still gave 6 s too much, in 3 of 3. That has no case, since a look between the take and the save can hide it: before the fix, 1 run of 10 with delays was right |
-| After `SIGTERM`, a queue that could not be written is not named. Checkpoints are | 12 of 12 | **Open**: `checkpoints/unnamed_at_grace` |
+| After `SIGTERM`, a queue that could not be written is not named. Checkpoints are | 12 of 12 | Fixed: `checkpoints/unnamed_at_grace` |
 | With `--grace 0`, only one of two unwritten checkpoints was named | 2 of 2 | Open. It looks like a race with the kill, so it has no case |
 | After the last saves, a model was killed before its script, whose next step then ran | 1 of 1 | Fixed: 0 of 3 |
 | A team's own rank numbers read like those of the whole job, and "started again" could come before "was ended" | Always; often | Fixed |

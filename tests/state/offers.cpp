@@ -56,6 +56,26 @@ CASE(a_later_job_goes_on) {
   model.check(3);
 }
 
+CASE(a_damaged_save_changes_nothing) {
+  Model model(20);
+  model.set(7);
+  MPI_Count step = 0;
+  CHECK_CLASS(MPIX_State_restore(MPI_COMM_WORLD, "run", &step), MPI_ERR_IO);
+  model.check(7);
+}
+
+// With --checkpoint-every 0, and a disk that is full until the cue.
+CASE(offers_go_on_while_the_disk_is_full) {
+  Model model(20);
+  MPI_Count step = restore("run");
+  do {
+    model.set(++step);
+    CHECK_MPI(MPIX_State_offer(MPI_COMM_WORLD, "run", step));
+    sleep_for(0.01);
+  } while (!at_any_rank(access(option("cue", "").c_str(), F_OK) == 0));
+  if (me == 0) printf("ended at step %lld\n", static_cast<long long>(step));
+}
+
 CASE(a_later_job_of_another_size_reads_it) {
   MPI_Count step = 0;
   CHECK_CLASS(MPIX_State_restore(MPI_COMM_WORLD, "run", &step), MPI_ERR_SIZE);

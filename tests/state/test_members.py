@@ -81,6 +81,18 @@ def test_saves_and_windows_last_to_a_run_with_another_list(members):
     assert members.on_disk() == {"count": None}
 
 
+def test_a_window_that_cannot_be_written_fails_the_run(members):
+    run = members.begin("--members 1 --machines 2", "state/member", "sync=1")
+    pid = members.await_line("0/1", r"saved in process (\d+)")[1]
+    assert not deliver(signal.SIGKILL, [int(pid)])
+    members.await_line("0/2", "restored")
+    folder = members.state / ".tidelock/checkpoints"
+    folder.rename(members.home / "moved")  # so the run's own file is no longer beside it
+    members.release(0)
+    assert 'window "count": not written to disk' in members.end(run, 1).stderr
+    assert members.done() == {"0": 2}
+
+
 def test_a_synced_save_outlives_all_machines(members):
     run = members.begin("--members 1 --machines 2", "state/member", "sync=1")
     members.await_line("0/1", "saved in")

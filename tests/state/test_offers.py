@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+from disk.conftest import folder  # noqa: F401
+from disk.test_faults import mount  # noqa: F401
 from harness.cases import everyone, passed
 from harness.faults import Job
 from harness.process import eventually
@@ -73,6 +75,36 @@ def test_the_first_format_of_a_saved_state_still_opens(mpi, tmp_path):
     folder = shutil.copytree(Path(__file__).with_name("sample-1"), tmp_path / "saves")
     words = ["a_later_job_goes_on", "words=20"]
     assert passed(mpi.run("state/offers", *words, options=["--checkpoint-dir", folder])) == [0, 1]
+
+
+def test_a_damaged_save_is_named_and_changes_nothing(mpi, folder):
+    shutil.copytree(Path(__file__).with_name("sample-1"), folder.path)
+    pack = max(folder.path.glob("pack-*"))
+    damaged = bytearray(pack.read_bytes())
+    damaged[len(damaged) // 2] ^= 1
+    pack.write_bytes(damaged)
+    files = folder.files()
+    options = ["--checkpoint-dir", folder.path]
+    result = mpi.run("state/offers", "a_damaged_save_changes_nothing", options=options)
+    assert passed(result) == [0, 1] and f"{pack} is damaged" in result.stderr
+    assert folder.files() == files
+
+
+def test_a_full_disk_leaves_the_last_offer_and_ends_nothing(mpi, folder, mount, tmp_path):
+    mount("-t", "tmpfs", "-o", "size=1m", "tmpfs")
+    options = [*EVERY_OFFER, "--checkpoint-dir", folder.path]
+    mpi.run("state/offers", "the_last_offer_is_followed_by_the_end", "words=20", options=options)
+    with pytest.raises(OSError, match="No space"):
+        (folder.path / "filler").write_bytes(bytes(2 << 20))
+    words = ["offers_go_on_while_the_disk_is_full", f"cue={tmp_path}/cue"]
+    job = mpi.start("state/offers", *words, options=options)
+    job.wait_for("No space left")
+    assert folder.steps() == {"run": 3}
+    (folder.path / "filler").unlink()
+    eventually(lambda: folder.steps()["run"] > 3)
+    (tmp_path / "cue").touch()
+    result = job.wait()
+    assert f"ended at step {folder.steps()['run']}\n" in result.stdout
 
 
 @pytest.mark.unsanitized

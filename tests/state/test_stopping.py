@@ -87,6 +87,12 @@ def test_sigterm_saves_the_queue_and_the_tasks_of_teams(start):
     assert found.keys() == {"storms/3", "storms/4"} and min(found.values()) >= 9
 
 
+def test_going_back_takes_tasks_back_and_leaves_the_queue(start):
+    terminate(start("queue=1", options=[*TEAMS, "--grace", 1000]))
+    found = found_by(start("queue=1", options=[*TEAMS, "--restore-before", 1]))
+    assert found == {"storms/3": -1, "storms/4": -1}
+
+
 def test_what_is_not_saved_within_the_grace_is_named(start):
     result = terminate(start("hang=1", options=["--grace", 1]))
     assert result.returncode == 75 and '"tide": not written to disk' in result.stderr

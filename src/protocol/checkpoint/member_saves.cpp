@@ -29,6 +29,7 @@ std::string_view prefix_in(const Name& name) {
 }  // namespace
 
 Name MemberSaves::in_job(std::uint32_t member, const Name& own) const {
+  if (own.text().empty()) return own;  // which stands for all of a rank's names
   return Name::of(shortened(prefix_for(members_.at(member)).append(own.text()), Name::kLongest));
 }
 
