@@ -1,7 +1,7 @@
 #include "protocol/machine.hpp"
 
-#include "protocol/checkpoint/disk.hpp"
 #include "base/point.hpp"
+#include "protocol/checkpoint/disk.hpp"
 #include "protocol/cluster/datagram.hpp"
 #include "protocol/queue/tally.hpp"
 
@@ -165,7 +165,8 @@ void Machine::checkpoint_event(const CheckpointEvent& event) {
     host_.checkpoint_event(event);
     if (event.save && event.save->is_progress) note_progress(event.save->rank);
     std::int32_t& code = worlds_.at(kFirstWorld).progress.exit_code;
-    if (event.left_unwritten && code == 0 && host_.disk()->members == nullptr) code = LocalProgress::kSaveUnwritten;
+    if (event.left_unwritten && code == 0 && host_.disk()->members == nullptr)
+      code = LocalProgress::kSaveUnwritten;
   });
 }
 

@@ -68,10 +68,10 @@ struct MachinePage {
   std::atomic<std::uint32_t> slots;       // of all the machines that have not been lost
   std::uint32_t teams;
   std::uint32_t folder_job;  // the job's number in its checkpoint folder, or 0 without one
-  std::atomic<bool> is_saving_to_stop;      // see launch::LastSaves
+  std::atomic<bool> is_saving_to_stop;          // see launch::LastSaves
   std::atomic<std::uint16_t> ranks_in_sigterm;  // that wait for that in their handlers
-  std::atomic<std::uint64_t> team_changes;  // counts the writes to the next
-  std::uint64_t team_table;                 // the offset of an atomic TeamState for each
+  std::atomic<std::uint64_t> team_changes;      // counts the writes to the next
+  std::uint64_t team_table;                     // the offset of an atomic TeamState for each
   std::int32_t engine_pid;
   std::uint64_t pid_namespace;  // the engine's
   Pacing pacing;

@@ -4,8 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from disk.conftest import folder  # noqa: F401
-from disk.test_faults import mount  # noqa: F401
 from harness.cases import everyone, passed
 from harness.faults import Job
 from harness.process import eventually

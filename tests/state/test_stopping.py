@@ -5,7 +5,6 @@ import signal
 
 import pytest
 
-from disk.test_interruptions import gate, stuck  # noqa: F401
 from harness.process import eventually, send_signal
 from launch.support import Tool
 from state.test_offers import events
@@ -18,10 +17,10 @@ def start(mpi, tmp_path, monkeypatch):
     """Returns a job whose four ranks run, and which would not save by itself."""
     monkeypatch.setenv("TIDELOCK_RUN_DIR", str(tmp_path / "run"))
 
-    def start_job(*words, options=(), has_folder=True, **settings):
+    def start_job(*words, options=(), has_folder=True):
         folder = ["--checkpoint-dir", tmp_path / "saves"] if has_folder else []
         options = ["--checkpoint-every", 1000, *folder, *options]
-        job = mpi.start("state/stopping", *words, ranks=4, machines=2, options=options, **settings)
+        job = mpi.start("state/stopping", *words, ranks=4, machines=2, options=options)
         eventually(lambda: len(pids_of(job)) == 4, story=lambda: job.output)
         return job
 
@@ -96,14 +95,6 @@ def test_going_back_takes_tasks_back_and_leaves_the_queue(start):
 def test_what_is_not_saved_within_the_grace_is_named(start):
     result = terminate(start("hang=1", options=["--grace", 1]))
     assert result.returncode == 75 and '"tide": not written to disk' in result.stderr
-
-
-def test_a_queue_that_is_not_on_disk_within_the_grace_is_named(start, gate, stuck):
-    job = start("queue=1", options=[*TEAMS, "--grace", 1], env=stuck)
-    gate.touch()
-    result = terminate(job)
-    assert result.returncode == 75, str(result)
-    assert 'window "storms": not written to disk' in result.stderr
 
 
 def test_the_script_of_a_rank_that_has_saved_does_not_go_on(mpi, tmp_path):

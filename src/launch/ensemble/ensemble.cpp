@@ -61,10 +61,10 @@ Ensemble::Ensemble(const Plan& plan, MachineId self, const Say& say)
       claim_(plan, self, say,
              {[this](engine::Folder&) { return next_run_number(*files_); },
               [this, &say](engine::Folder& own, std::uint32_t number) {
-  begin_run(number);
-  engine::Folder checkpoints(own.path_of(kCheckpointFiles));
-  open_catalog(say, plan_.saves, checkpoints, number);
-}}) {}
+                begin_run(number);
+                engine::Folder checkpoints(own.path_of(kCheckpointFiles));
+                open_catalog(say, plan_.saves, checkpoints, number);
+              }}) {}
 
 void Ensemble::begin_run(std::uint32_t number) {
   const EnsemblePlan& wishes = plan_.ensemble;
@@ -248,8 +248,9 @@ void Ensemble::finish(Json& outcome, bool was_concluded) {
       was_concluded || (outcome.value("reason", "").empty() && !outcome.at("retired"));
   // It can come before the results that it rests on.
   const bool is_behind = is_leaders && agreed <= 1 && scheduler_->tally().left() > 0;
-  const bool holds =
-      is_behind || outcome.value("reason", "") == kUnwrittenReason || agreed == protocol::kUnrunnableStatus || agreed == scheduler_->tally().status();
+  const bool holds = is_behind || outcome.value("reason", "") == kUnwrittenReason ||
+                     agreed == protocol::kUnrunnableStatus ||
+                     agreed == scheduler_->tally().status();
   const int status = counts && holds ? agreed : kUnfinishedStatus;
   outcome["ensemble_status"] = status;
   if (!counts) return;

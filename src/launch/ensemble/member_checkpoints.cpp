@@ -10,7 +10,8 @@ namespace tidelock::launch {
 protocol::checkpoint::Disk& Ensemble::start_disk() {
   // These last as long as the process.
   auto* folder = new engine::Folder(claim_.folder().path_of(kCheckpointFiles));
-  disk_ = new engine::DiskThreads(*folder, claim_.hold(), self_, plan_.hosts[self_].planned_slots());
+  disk_ =
+      new engine::DiskThreads(*folder, claim_.hold(), self_, plan_.hosts[self_].planned_slots());
   disk_->owner_file = "../" + claim_.own_file();
   keep_saves(*disk_, plan_.saves);
   const std::vector<ensemble::Member>& members = history().members;
@@ -27,14 +28,15 @@ protocol::checkpoint::Disk& Ensemble::start_disk() {
 // Until the folder has its result, a power cut would leave the member to be run again.
 void Ensemble::retire_checkpoints(std::uint32_t index) {
   const ensemble::Member& member = history().members[index];
-  disk_->members->retire(index, std::bind_front(&StateFolder::has_recorded, folder_,
-                                                MemberAttempt{member.name, member.attempts.back()}));
+  disk_->members->retire(index,
+                         std::bind_front(&StateFolder::has_recorded, folder_,
+                                         MemberAttempt{member.name, member.attempts.back()}));
 }
 
 Json Ensemble::write_last_saves() {
   disk_->closing = true;
-  return {{"is_writing", scheduler_->tally().running > 0 || !disk_->is_done() ||
-                             disk_->members->has_stale()},
+  return {{"is_writing",
+           scheduler_->tally().running > 0 || !disk_->is_done() || disk_->members->has_stale()},
           {"gave_up", disk_->gave_up.load()}};
 }
 

@@ -30,15 +30,16 @@ void tell_of_going_back(const Say& say, const disk::Catalog& catalog, std::uint3
                 list_names(lacking), step));
 }
 
-void open_folder(const Say& say, const KeptSaves& saves, engine::Folder& folder, std::uint32_t job) {
+void open_folder(const Say& say, const KeptSaves& saves, engine::Folder& folder,
+                 std::uint32_t job) {
   if (open_catalog(say, saves, folder, job) == 0 && disk::list_images(folder).empty())
     say(folder.path_of("") + " is new or empty, so there is no checkpoint to restore");
 }
 
 }  // namespace
 
-std::optional<std::size_t> open_catalog(const Say& say, const KeptSaves& saves, engine::Folder& folder,
-                  std::uint32_t job) {
+std::optional<std::size_t> open_catalog(const Say& say, const KeptSaves& saves,
+                                        engine::Folder& folder, std::uint32_t job) {
   disk::CatalogWriter writer(folder, {job, 0});
   try {
     writer.open();

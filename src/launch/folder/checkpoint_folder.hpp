@@ -7,8 +7,8 @@
 namespace tidelock::launch {
 
 // For the first machine, before any save. Gives the number of names, unless the catalog is lost.
-std::optional<std::size_t> open_catalog(const Say& say, const KeptSaves& saves, engine::Folder& folder,
- std::uint32_t job);
+std::optional<std::size_t> open_catalog(const Say& say, const KeptSaves& saves,
+                                        engine::Folder& folder, std::uint32_t job);
 void keep_saves(protocol::checkpoint::Disk& disk, const KeptSaves& saves);
 
 class CheckpointFolder {

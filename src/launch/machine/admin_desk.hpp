@@ -18,7 +18,8 @@ class AdminDesk {
  public:
   // `ensemble` is null in any other job.
   AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine, engine::Poller& poller,
-            RankProcesses& ranks, Channel& agent, Ensemble* ensemble, Accountant& accountant, LastSaves* last_saves);
+            RankProcesses& ranks, Channel& agent, Ensemble* ensemble, Accountant& accountant,
+            LastSaves* last_saves);
 
   void admit(Fd connection);
   void tick(Time now);

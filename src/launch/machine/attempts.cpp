@@ -448,7 +448,7 @@ void Attempts::tick() {
     if (!attempt.dismiss_at) watch(world, attempt);
     if (is_due(attempt.dismiss_at) && !is_closed_) ranks_.dismiss(entry.first, entry.end);
     if (!*attempt.is_killed && (is_due(attempt.doom_at) || has_saved(world, attempt)))
- engine_->doom_attempt(world, {});
+      engine_->doom_attempt(world, {});
     if (const auto verdict = attempt.verdict) conclude_step(world, *verdict);
     if (is_due(attempt.give_up_step_at) && attempt.step && !attempt.verdict)
       end_step(world, {.status = 1});

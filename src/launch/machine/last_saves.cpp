@@ -35,7 +35,6 @@ void LastSaves::begin() {
   if (std::exchange(has_begun_, true)) return;
   engine_.note_saving_to_stop(true);
   engine_.pacer().ask_all(true);
-  for (const Rank rank : engine_.pacer().enlisted()) ranks_.spare(rank);
   look();
 }
 
@@ -49,9 +48,10 @@ void LastSaves::tick(Time now) {
   next_look_ = now + kLookEvery;
   look();
   // An ensemble's attempts end by themselves.
-  if (has_begun_ && verdict_.is_null() && !plan_.is_ensemble() &&
-      now - warned_at_.value() >= kAwaitOtherHosts && saves_owed(engine_).empty())
-    leave_alone();
+  if (!has_begun_ || !verdict_.is_null() || plan_.is_ensemble()) return;
+  // Without teams, the end of the ranks here may be the job's.
+  const bool has_saved = saves_owed(engine_).empty() && (plan_.has_teams() || disk_.is_done());
+  if (has_saved && now - warned_at_.value() >= kAwaitOtherHosts) leave_alone();
 }
 
 // The signal was for this host, whose ranks now get it after all.
@@ -66,6 +66,9 @@ void LastSaves::leave_alone() {
 // A store counts its own rank's save as awaited until it is written, wherever its registrar is.
 void LastSaves::look() {
   has_savers_ = has_savers_ || !engine_.pacer().enlisted().empty();
+  if (has_begun_) {
+    for (const Rank rank : engine_.pacer().enlisted()) ranks_.spare(rank);
+  }
   if (has_begun_ && engine_.is_job_running()) {
     unwritten_.clear();
     for (const auto& debt : saves_owed(engine_)) unwritten_[std::string(debt.name.text())] = -1;
@@ -83,7 +86,8 @@ void LastSaves::look() {
       {"has_savers", has_savers_},
       {"is_saved", is_saved_},
       {"is_stopping", !verdict_.is_null() && verdict_.at("status") == protocol::kUnfinishedStatus}};
-  if ((has_savers_ || has_begun_) && std::exchange(told_, news) != news) agent_.send("saving", news);
+  if ((has_savers_ || has_begun_) && std::exchange(told_, news) != news)
+    agent_.send("saving", news);
 }
 
 Json LastSaves::answer(const Json& question) {
@@ -110,9 +114,7 @@ void LastSaves::lead() {
   if (count("is_saved") == answers->size()) {
     agent_.send("abort", verdict_);
   } else if (count("is_warned") == answers->size()) {
-    answer({{"verdict",
-             {{"status", protocol::kUnfinishedStatus},
-              {"reason", kEndedOnAllHosts}}}});
+    answer({{"verdict", {{"status", protocol::kUnfinishedStatus}, {"reason", kEndedOnAllHosts}}}});
   }
 }
 

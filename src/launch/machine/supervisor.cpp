@@ -89,7 +89,8 @@ class MachineSupervisor final : public engine::Supervisor {
     accountant_.start(engine, teams_                 ? &teams_->history()
                               : ensemble_ != nullptr ? &ensemble_->history()
                                                      : nullptr);
-    if (disk_ != nullptr) last_saves_.emplace(plan_, self_, engine, *disk_, ranks_, agent_, events_);
+    if (disk_ != nullptr)
+      last_saves_.emplace(plan_, self_, engine, *disk_, ranks_, agent_, events_);
     if (ensemble_ != nullptr) ensemble_->start(engine);
     desk_.emplace(plan_, self_, engine, poller_, ranks_, agent_, ensemble_, accountant_,
                   last_saves_ ? &*last_saves_ : nullptr);

@@ -23,10 +23,10 @@ using mpi::port::kSrunOptionsVariable;
 // No rank can be respawned with this.
 constexpr const char* kUnknownCommand = "(the differing commands of srun's tasks)";
 // srun has settled what the other options of mpiexec are for.
-constexpr std::array kOptions{"--checkpoint-dir", "--checkpoint-every", "--checkpoint-keep",
-                              "--events",         "--expel-after",      "--grace", "--hold-limit",
-                              "--iface",          "--key-file",         "--port",
-                              "--restore-before", "--start-timeout",    "--timeout"};
+constexpr std::array kOptions{
+    "--checkpoint-dir", "--checkpoint-every", "--checkpoint-keep", "--events",   "--expel-after",
+    "--grace",          "--hold-limit",       "--iface",           "--key-file", "--port",
+    "--restore-before", "--start-timeout",    "--timeout"};
 
 CommandLine read_options() {
   // Here the limit also covers all that a program does before MPI_Init.

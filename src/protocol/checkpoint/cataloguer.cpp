@@ -53,7 +53,9 @@ struct Cataloguer::Books {
   // Most ensembles save nothing, and need hear of no trouble with this folder.
   bool is_unused(const Batch& batch) const try {
     return shared.members != nullptr && batch.items.empty() && writer.catalog() == nullptr &&
-           std::ranges::none_of(files.list(), [](const std::string& name) { return disk::pack_named(name).has_value(); });
+           std::ranges::none_of(files.list(), [](const std::string& name) {
+             return disk::pack_named(name).has_value();
+           });
   } catch (const disk::FileError&) {
     return true;
   }

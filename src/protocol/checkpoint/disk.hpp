@@ -54,7 +54,7 @@ class Disk {
   // These four are set before any store is made.
   std::string owner_file;                      // see disk::require_owner()
   std::size_t keep = 1;                        // saves of each name
-  MemberSaves* members = nullptr;  // in an ensemble
+  MemberSaves* members = nullptr;              // in an ensemble
   std::optional<std::int64_t> restore_before;  // a step, for the saves of earlier jobs
   // The job has been warned of its end, so no save waits for others to be written with it.
   std::atomic<bool> hurried = false;

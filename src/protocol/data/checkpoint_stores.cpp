@@ -4,9 +4,9 @@
 
 #include "base/attempt_id.hpp"
 #include "protocol/checkpoint/arrays.hpp"
+#include "protocol/checkpoint/block_pool.hpp"
 #include "protocol/checkpoint/disk.hpp"
 #include "protocol/checkpoint/member_saves.hpp"
-#include "protocol/checkpoint/block_pool.hpp"
 #include "protocol/checkpoint/pacer.hpp"
 #include "protocol/checkpoint/store.hpp"
 

@@ -123,7 +123,7 @@ class CheckpointStores {
   std::set<MachineId> draining_;
   std::set<MachineId> slow_;
   std::set<MachineId> written_off_;
-  std::uint32_t established_ = 0;               // machines
+  std::uint32_t established_ = 0;  // machines
 };
 
 }  // namespace tidelock::protocol

@@ -129,7 +129,8 @@ void Mirrors::describe(Snapshot& snapshot) const {
     const Placement& now = window.placement;
     WindowState& state = window.copy->state;
     snapshot.mirrors.push_back({now.name, now.use == number_of(wire::MirrorUse::kQueue),
-                                state.bytes().size(), now.holders, state.describe_lock(), state.is_unwritten() || !window.copy->replica.is_settled()});
+                                state.bytes().size(), now.holders, state.describe_lock(),
+                                state.is_unwritten() || !window.copy->replica.is_settled()});
   }
 }
 

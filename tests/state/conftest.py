@@ -1,0 +1,2 @@
+from disk.conftest import folder  # noqa: F401
+from disk.test_faults import mount  # noqa: F401
