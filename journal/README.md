@@ -92,6 +92,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checkpoints-in-a-changing-job](checkpoints-in-a-changing-job.md) | Stores by slot, failure domains, drains, saves in the background, and saves that every list forgot |
 | [who-may-save](who-may-save.md) | Two teams under one name, and the holders of a dropped queue's tasks |
 | [state](state.md) | Saving arrays in place: labels, which offers meet, the interval, turns, and the end by `SIGTERM` |
+| [last-saves](last-saves.md) | Several saves of a name, members' saves on disk, and `SIGTERM` where each host has its own launcher |
 | [short-of-memory](short-of-memory.md) | Saving where a machine cannot hold a second set of copies |
 | [coded-copies](coded-copies.md) | Keeping copies compressed, and a restore that is the repair |
 | [smaller-saves](smaller-saves.md) | Compressing the copies that cross machines |
