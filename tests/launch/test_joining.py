@@ -89,7 +89,11 @@ def test_no_order_to_drain_leaves_with_a_machine_that_retires(mpi, tool, go):
     for number in range(2, 24):
         if tool("drain", number, "--host", stand_in(number - 1), check=False).returncode != 0:
             tool("drain", number)  # that one had gone already
-    eventually(lambda: [each for _, each in states(tool)].count("retired") == 23, timeout=15)
+    eventually(
+        lambda: [each for _, each in states(tool)].count("retired") == 23,
+        timeout=15,
+        story=lambda: tool("status", "--interval", 0).stdout,
+    )
     go.touch()
     job.wait()
 
