@@ -1,16 +1,25 @@
-// The machines, ranks and worlds that a job has had, as far as one machine knows. It only grows, in
+// The machines, ranks and worlds that a job has had, as far as one machine knows. They are added in
 // the same order on every machine, so an id means the same everywhere and for ever.
 //
-// Any thread may read it without a lock. Only Membership changes it.
+// Old attempts of teams are erased. Their ids stay taken: such a rank is on no machine, and its
+// world has ended and is forgotten.
+//
+// Any thread may read it without a lock. It changes only under the lock of Membership.
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <mutex>
 #include <optional>
 
+#include "base/gaps.hpp"
 #include "base/job.hpp"
-#include "base/table.hpp"
 
 namespace tidelock {
+
+// What the directory gives for an erased rank.
+inline constexpr MachineId kNowhere = UINT32_MAX;
+inline constexpr WorldId kErasedWorld{UINT32_MAX};
 
 // Consecutive slots of one machine.
 struct SlotRun {
@@ -66,7 +75,8 @@ struct WorldEntry {
   // each other's failures and revocations, and of no others.
   WorldId family{};
   std::uint64_t token = 0;
-  std::optional<WorldOrder> order;
+  const WorldOrder* order = nullptr;  // if a rank asked for it
+  std::atomic<bool> is_kept = false;  // and not erased
   std::atomic<bool> has_ended = false;
   std::atomic<std::uint32_t> running_in_family = 0;  // worlds; kept in the entry of the oldest
 };
@@ -87,12 +97,18 @@ class Directory {
   std::size_t ranks() const { return published_.load(std::memory_order_acquire); }
   // With those of a world for which room is being made.
   std::size_t ranks_to_come() const { return ranks_.size(); }
-  Place place_of(Rank rank) const { return ranks_[rank]; }
-  MachineId machine_of(Rank rank) const { return ranks_[rank].machine; }
+  Place place_of(Rank rank) const { return {machine_of(rank), slot_of(rank)}; }
+  MachineId machine_of(Rank rank) const {
+    return ranks_[rank].next_machine.load(std::memory_order_relaxed) - 1;
+  }
   SlotId slot_of(Rank rank) const { return ranks_[rank].slot; }
   // Takes any number, such as one from a record.
   bool is_on(Rank rank, MachineId id) const { return rank < ranks() && machine_of(rank) == id; }
   WorldId world_of(Rank rank) const;
+  // Those that are not erased.
+  std::vector<Rank> ranks_between(Rank first, Rank end) const;
+  // No rank before this one is yet to be added to the tables of others: see skip_to().
+  Rank skipped_to() const { return skipped_to_; }
   WorldId family_of(Rank rank) const { return world(world_of(rank)).family; }
   WorldRank world_rank_of(Rank rank) const { return WorldRank{rank - world(world_of(rank)).first}; }
   // The first rank that ran its program: itself, unless it was started like another.
@@ -100,7 +116,8 @@ class Directory {
 
   std::size_t worlds() const { return worlds_.size(); }
   bool has(WorldId id) const { return number_of(id) < worlds(); }
-  const WorldEntry& world(WorldId id) const { return worlds_[number_of(id)]; }
+  const WorldEntry& world(WorldId id) const;
+  std::vector<WorldId> kept_worlds() const;
   // Those on one machine.
   std::vector<Rank> ranks_of(WorldId id, MachineId machine) const;
   // Every world of its family has ended. So nobody is left who could need any news of it.
@@ -112,6 +129,10 @@ class Directory {
   // table.
   WorldId add_world(const WorldStart& start, const std::function<void(WorldId)>& make_room = {});
   void end_world(WorldId id);
+  // It must be forgotten. Other tables by rank should follow the result.
+  Erasure erase_world(WorldId id);
+  // For a new machine. The next world gets these ids, and those in between count as erased.
+  void skip_to(WorldId world, Rank rank);
   void add_machine(const MachineEntry& entry);
   void note_joined(MachineId id) { stages_[id] = Stage::kJoined; }
   void note_retired(MachineId id) { stages_[id] = Stage::kRetired; }
@@ -119,11 +140,24 @@ class Directory {
  private:
   enum class Stage : std::uint8_t { kAdded, kJoined, kRetired };
 
+  struct RankEntry {
+    std::atomic<MachineId> next_machine;  // after its own, so that zero is for an erased one
+    SlotId slot;
+    std::atomic<WorldId> world;
+  };
+
+  void add_rank(Place place, WorldId world);
+
   const Job& start_;
   Table<MachineEntry> machines_;
   Table<std::atomic<Stage>> stages_;
-  Table<Place> ranks_;
-  Table<WorldEntry> worlds_;
+  SparseTable<RankEntry> ranks_;
+  SparseTable<WorldEntry> worlds_;
+  std::deque<WorldOrder> orders_;
+  std::atomic<Rank> skipped_to_ = 0;
+  mutable std::mutex gaps_mutex_;
+  Gaps rank_gaps_;
+  Gaps world_gaps_;
   std::atomic<std::size_t> published_ = start_.machine_of.size();  // of the ranks
 };
 

@@ -32,6 +32,8 @@ struct Teams {
   Rank size = 0;
   std::uint32_t max_restarts = 0;
   std::vector<MachineId> machine_of;  // by rank of the first attempts, team after team
+  // Attempts that no longer count are erased once they have more ranks than this in all.
+  std::uint32_t superseded_ranks = 4096;
 };
 
 struct Job {

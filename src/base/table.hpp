@@ -14,6 +14,12 @@
 namespace tidelock {
 
 template <class T>
+struct PlainChunk {
+  using Pointer = std::unique_ptr<T[]>;
+  static Pointer make(std::size_t size) { return std::make_unique<T[]>(size); }
+};
+
+template <class T, class Chunk = PlainChunk<T>>
 class Table {
  public:
   // Walks over the entries that there were when end() was called.
@@ -29,9 +35,7 @@ class Table {
 
   // The entries of the first chunk are quickest to reach. It has room for `room`, or for `size`.
   explicit Table(std::size_t size = 0, std::size_t room = 0)
-      : first_size_(size > room ? size : room),
-        first_(std::make_unique<T[]>(first_size_)),
-        size_(size) {}
+      : first_size_(size > room ? size : room), first_(Chunk::make(first_size_)), size_(size) {}
 
   std::size_t size() const { return size_.load(std::memory_order_acquire); }
 
@@ -59,10 +63,26 @@ class Table {
     grow_to(size() + 1, [&](std::size_t, T& entry) { entry = std::move(value); });
   }
 
+ protected:
+  // Like grow_to(), but it touches no entry.
+  void extend_to(std::size_t new_size) {
+    if (new_size <= size()) return;
+    for (std::size_t index = size(); index < new_size; index += left_in_chunk(index)) {
+      if (index >= first_size_) make_room_for(index);
+    }
+    size_.store(new_size, std::memory_order_release);
+  }
+  // With that entry.
+  std::size_t left_in_chunk(std::size_t index) const {
+    if (index < first_size_) return first_size_ - index;
+    const auto [chunk, place] = locate_later(index);
+    return (std::size_t{1} << (chunk + kShortestBits)) - place;
+  }
+
  private:
   // Each later chunk is twice as long as the one before it.
   static constexpr int kShortestBits = 6;
-  using LaterChunks = std::array<std::unique_ptr<T[]>, 33 - kShortestBits>;
+  using LaterChunks = std::array<typename Chunk::Pointer, 33 - kShortestBits>;
 
   // The chunk, and the place in it.
   std::pair<int, std::size_t> locate_later(std::size_t index) const {
@@ -86,11 +106,11 @@ class Table {
     const auto [chunk, place] = locate_later(index);
     if (!later_) later_ = std::make_unique<LaterChunks>();
     if (place != 0) return;
-    (*later_)[chunk] = std::make_unique<T[]>(std::size_t{1} << (chunk + kShortestBits));
+    (*later_)[chunk] = Chunk::make(std::size_t{1} << (chunk + kShortestBits));
   }
 
   const std::size_t first_size_;
-  const std::unique_ptr<T[]> first_;
+  const typename Chunk::Pointer first_;
   std::unique_ptr<LaterChunks> later_;
   std::atomic<std::size_t> size_;
 };

@@ -116,7 +116,7 @@ class Loop final : public Engine, Machine::Host {
   void admit(std::uint64_t token, const MachineEntry& entry) override {
     machine_.admit(token, entry);
   }
-  protocol::Welcome welcome(MachineId machine) override {
+  std::optional<protocol::Welcome> welcome(MachineId machine) override {
     streams_.renew_lifelines();
     return machine_.welcome(machine);
   }
@@ -168,6 +168,8 @@ class Loop final : public Engine, Machine::Host {
   void write_world_fate(WorldId world, wire::WorldFate fate) override {
     arena_.write_world_fate(directory_.world(world), fate);
   }
+  bool has_let_go(Rank first, Rank end) override { return !ports_.has_ports(first, end); }
+  void erase_ranks(const Erasure& erased) override { ports_.erase_ranks(erased); }
   void write_team(std::uint32_t team, wire::TeamState state) override {
     arena_.write_team(team, state);
   }

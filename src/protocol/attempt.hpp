@@ -45,6 +45,10 @@ struct AttemptResult {
   std::optional<MachineId> suspect;
   bool progressed = false;  // it has finished a task, or saved at a higher step
 
+  // For a team's count of restarts in a row.
+  bool is_excused() const { return cause >= AttemptCause::kSlow; }
+  bool forgives_earlier() const { return progressed || cause == AttemptCause::kMachine; }
+
   friend auto operator<=>(const AttemptResult&, const AttemptResult&) = default;
 };
 

@@ -71,28 +71,29 @@ void Machine::final_records_came(Rank rank) {
 }
 
 bool Machine::note_failure(Rank rank) {
-  if (!failed_.insert(rank)) return false;
-  host_.write_fate(rank, wire::Fate::kFailed, failed_.size());
+  if (is_forgotten(rank) || !failed_.insert(rank)) return false;
+  host_.write_fate(rank, wire::Fate::kFailed, ++failures_[directory_.family_of(rank)]);
   return true;
 }
 
 void Machine::tell_failure(Rank rank) {
   pending_failures_.erase(rank);
   revocations_.rank_failed(rank);
-  if (is_forgotten(rank) || !note_failure(rank)) return;
-  tell_family(directory_.family_of(rank), wire::Fates{wire::Fate::kFailed, failed_.size()});
+  if (!note_failure(rank)) return;
+  const WorldId family = directory_.family_of(rank);
+  tell_family(family, wire::Fates{wire::Fate::kFailed, failures_.at(family)});
 }
 
 // Of the ranks from `first` on whose machines have failed. One record tells a rank of them all.
 void Machine::tell_failures_with_machines(Rank first) {
   std::set<WorldId> families;
-  for (Rank rank = first; rank < ranks_known_; ++rank) {
+  for (const Rank rank : directory_.ranks_between(first, ranks_known_)) {
     const MachineId home = directory_.machine_of(rank);
     if (home != self_ && is_final(peers_[home].state) && note_failure(rank))
       families.insert(directory_.family_of(rank));
   }
   for (const WorldId family : families)
-    tell_family(family, wire::Fates{wire::Fate::kFailed, failed_.size()});
+    tell_family(family, wire::Fates{wire::Fate::kFailed, failures_.at(family)});
 }
 
 // A path that stays cut must not keep a dead rank's locks. Its messages may come for as long as the

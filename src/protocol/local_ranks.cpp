@@ -197,7 +197,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   ended.stopped_since.reset();
   ended.paused = false;
   LocalWorld& world = world_of(rank);
-  if (!ended.attached && directory_.world(world.progress.world).order)
+  if (!ended.attached && directory_.world(world.progress.world).order != nullptr)
     call_off(world.progress.world);
   if (is_ensemble() && WIFSIGNALED(wait_status))
     note_killed_rank(world, rank, WTERMSIG(wait_status));

@@ -22,7 +22,7 @@ Machine::Machine(Directory& directory, MachineId self, std::size_t links_per_pee
   // An ensemble's leader sees to that.
   first.awaits_writes = host.disk() != nullptr && host.disk()->members == nullptr;
   if (first.ranks.empty()) errands_.emplace_back([this, &first] { announce_progress(first); });
-  if (has_teams()) tell_membership(&Membership::start_teams);
+  if (has_teams() && directory.start().added.empty()) tell_membership(&Membership::start_teams);
 }
 
 Machine::~Machine() = default;
@@ -173,6 +173,7 @@ void Machine::checkpoint_event(const CheckpointEvent& event) {
 void Machine::tick() {
   run_errands();
   call_off_orphans();
+  erase_worlds();
   data_.tick(turn_);
   stores_.tick();
   mirrors_.tick(turn_);
@@ -194,7 +195,7 @@ void Machine::tick() {
 Snapshot Machine::snapshot() {
   Snapshot snapshot;
   for (const Peer& peer : peers_) snapshot.machines.push_back(peer.state);
-  for (Rank rank = 0; rank < directory_.ranks(); ++rank) {
+  for (const Rank rank : directory_.ranks_between(0, static_cast<Rank>(directory_.ranks()))) {
     if ((failed_.contains(rank) || is_final(peers_[directory_.machine_of(rank)].state)) &&
         !is_forgotten(rank)) {
       snapshot.failed_ranks.push_back(rank);

@@ -48,8 +48,12 @@ class Machine : Membership::Host,
     virtual void prepare_world(WorldId /*world*/) {}
 
     // Into the table that the ranks here share: see wire::Fates.
+    // Failures are counted for each family.
     virtual void write_fate(Rank /*rank*/, wire::Fate /*fate*/, std::uint32_t /*number*/) {}
     virtual void write_world_fate(WorldId /*world*/, wire::WorldFate /*fate*/) {}
+    // Whether it is done with these ranks, whose world has ended. They are erased only then.
+    virtual bool has_let_go(Rank /*first*/, Rank /*end*/) { return true; }
+    virtual void erase_ranks(const Erasure& /*erased*/) {}
     virtual void write_team(std::uint32_t /*team*/, wire::TeamState /*state*/) {}
     // In a final state, the peer's links are closed. If the machine is this one, every link is.
     virtual void machine_changed(MachineId machine, MachineState state) = 0;
@@ -145,7 +149,7 @@ class Machine : Membership::Host,
   void note_progress(Rank rank);
   // See Membership for these five.
   void admit(std::uint64_t token, const MachineEntry& entry);
-  Welcome welcome(MachineId machine);
+  std::optional<Welcome> welcome(MachineId machine);
   void note_replaced(MachineId machine);
   void take_welcome(const Welcome& welcome);
   void ask_to_join();
@@ -269,6 +273,8 @@ class Machine : Membership::Host,
   void dismiss_world(WorldId world) override;
   void world_ended(WorldId world, const Verdict& verdict) override;
   void forget_ranks();
+  void world_superseded(WorldId world) override;
+  void erase_worlds();
 
   // attempts.cpp
   bool is_ensemble() const override { return attempts_ != nullptr; }
@@ -416,7 +422,7 @@ class Machine : Membership::Host,
     for (const auto& [id, world] : worlds_) tell(world, body);
   }
 
-  const Directory& directory_;
+  Directory& directory_;
   MachineId self_;
   Host& host_;
   AttemptHost* const attempts_ = host_.attempts();
@@ -455,6 +461,8 @@ class Machine : Membership::Host,
   std::vector<PendingEnd> unannounced_;
   Rank ranks_known_ = static_cast<Rank>(directory_.ranks());  // it may lag the directory
   IdSet failed_;                                              // as local ranks have been told
+  std::map<WorldId, std::uint32_t> failures_;                 // how many of those, by family
+  std::vector<WorldId> superseded_;                           // and yet to be erased
   IdSet heard_out_;                                           // whose final records have come
   struct PendingFailure {
     Time until;

@@ -7,7 +7,7 @@ void Machine::admit(std::uint64_t token, const MachineEntry& entry) {
   tell_membership(&Membership::admit, token, entry);
 }
 
-Welcome Machine::welcome(MachineId machine) {
+std::optional<Welcome> Machine::welcome(MachineId machine) {
   const std::lock_guard lock(membership_mutex_);
   return membership_.welcome(machine);
 }

@@ -64,8 +64,8 @@ void Machine::answer_asker(std::uint64_t token, Rank first, Rank size) {
 // Only the asker hears that all have called MPI_Init, so no call can succeed with this world.
 void Machine::call_off_orphans() {
   for (const auto& [id, world] : worlds_) {
-    const std::optional<WorldOrder>& order = directory_.world(id).order;
-    if (!order || std::ranges::all_of(world.ranks, &LocalRank::attached)) continue;
+    const WorldOrder* order = directory_.world(id).order;
+    if (order == nullptr || std::ranges::all_of(world.ranks, &LocalRank::attached)) continue;
     if (data_.ends().is_fenced(order->asker)) call_off(id);
   }
 }

@@ -43,7 +43,7 @@ std::optional<std::set<MachineId>> Revocations::machines_to_ask(
   for (const auto& [first, last, stride] : revocation.members) {
     for (std::uint64_t rank = first; rank <= last; rank += stride) {
       const MachineId home = directory_.machine_of(static_cast<Rank>(rank));
-      if (home == self_ || is_final(host_.state(home))) continue;
+      if (home == self_ || home == kNowhere || is_final(host_.state(home))) continue;
       machines.insert(home);
       if (host_.state(home) != MachineState::kLive || machines.size() == kMostMachines)
         return std::nullopt;

@@ -49,7 +49,9 @@ bool Machine::add_local_ranks(WorldId world) {
 // Tells new ranks what older ones were told before them.
 void Machine::catch_up(WorldId world, const EarlierNews& missed) {
   const LocalWorld& added = worlds_.at(world);
-  if (failed_.size() > 0) tell(added, wire::Fates{wire::Fate::kFailed, failed_.size()});
+  const WorldId family = directory_.world(world).family;
+  if (failures_.contains(family))
+    tell(added, wire::Fates{wire::Fate::kFailed, failures_.at(family)});
   for (MachineId machine = 0; machine < peers_.size(); ++machine) {
     const Peer& peer = peers_[machine];
     if (peer.told) tell(added, *peer.told);
@@ -57,7 +59,6 @@ void Machine::catch_up(WorldId world, const EarlierNews& missed) {
       tell(added, wire::Silence{machine, 1});
     }
   }
-  const WorldId family = directory_.world(world).family;
   for (const auto& [rank, pending] : pending_failures_) {
     if (pending.lost && directory_.family_of(rank) == family) tell(added, wire::RankLost{rank});
   }
@@ -96,7 +97,28 @@ void Machine::world_ended(WorldId world, const Verdict& verdict) {
 
 void Machine::forget_ranks() {
   std::erase_if(pending_failures_, [&](const auto& each) { return is_forgotten(each.first); });
+  std::erase_if(failures_, [&](const auto& each) { return directory_.is_forgotten(each.first); });
   data_.ends().forget();
+}
+
+void Machine::world_superseded(WorldId world) {
+  post([=, this] { superseded_.push_back(world); });
+}
+
+// Other threads may meet an erased rank at any moment, and take it for one that is fenced off.
+void Machine::erase_worlds() {
+  std::erase_if(superseded_, [this](WorldId id) {
+    const WorldEntry& entry = directory_.world(id);
+    if (data_.ranks().has_entries(entry.first, entry.end) ||
+        !host_.has_let_go(entry.first, entry.end))
+      return false;
+    const std::lock_guard lock(membership_mutex_);
+    const Erasure erased = directory_.erase_world(id);
+    data_.erase_ranks(erased);
+    for (IdSet* set : {&finalized_, &failed_, &heard_out_}) set->erase(erased);
+    host_.erase_ranks(erased);
+    return true;
+  });
 }
 
 }  // namespace tidelock::protocol

@@ -34,7 +34,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 27;
+inline constexpr std::uint32_t kArenaVersion = 28;
 
 // Offsets in the arena.
 struct Heaps {
@@ -48,12 +48,17 @@ struct Heaps {
   bool are_offsets_scarce() const { return end - shared_start < kAmple; }
 };
 
+// That of an erased rank has no `world_end`, and may become all zeros.
 struct RankEntry {
   Place place;
   WorldId world;
   WorldId family;
   std::array<std::uint32_t, kKindsOfFate> fate_numbers;  // zero until it has met that fate
-  Rank next_failed;  // entry n names the rank whose failure has the number n + 1
+  Rank world_start;
+  Rank world_end;
+  Rank family_start;
+  Rank
+      next_failed;  // entry n from there names the family's rank whose failure has the number n + 1
   WorldFate world_fate;
   std::uint64_t mailbox;  // its offset, or 0 if it has none on this machine
   std::uint64_t token;    // of its world
@@ -62,7 +67,7 @@ struct RankEntry {
 struct MachinePage {
   std::uint32_t version;
   // The table has a RankEntry for each of the job's ranks. It follows this page until it has to
-  // grow. Read `ranks` first: a table that is found afterwards has at least that many.
+  // move. Read `ranks` first: a table that is found afterwards has at least that many.
   std::atomic<Rank> ranks;
   std::atomic<std::uint64_t> rank_table;  // its offset
   std::atomic<std::uint32_t> slots;       // of all the machines that have not been lost

@@ -121,8 +121,9 @@ struct Abort {
 enum class Fate : std::uint32_t { kFailed, kFinalized };
 inline constexpr std::size_t kKindsOfFate = 2;
 
-// An engine numbers the ranks that meet each fate, from 1, in the table that its ranks share. A
-// number counts for a rank only once this has reached it, so fates keep their place among messages.
+// An engine numbers the ranks that meet each fate, from 1, in the table that its ranks share. Each
+// family has its own numbers for failures. A number counts for a rank only once this has reached
+// it, so fates keep their place among messages.
 struct Fates {
   static constexpr Kind kKind = Kind::kFates;
   Fate fate{};

@@ -63,6 +63,43 @@ Plan joins_plan(Random& random, std::size_t machines) {
   return plan;
 }
 
+Plan team_joins_plan(Random& random, std::size_t machines) {
+  Plan plan = teams_plan(random, machines);
+  const Time until = plan.ensemble->kills_until + 10s;
+  for (std::size_t left = 1 + random.below(6); left > 0; --left) {
+    const bool is_rival = !plan.arrivals.empty() && random.chance(0.3);
+    plan.arrivals.push_back({.at = is_rival ? plan.arrivals.back().at : random.between(0s, until),
+                             .start_up = random.between(0s, random.pick<Time>({1ms, 50ms, 2s}))});
+  }
+  extend_faults(random, plan);
+  return plan;
+}
+
+Plan old_age_plan(Random& random, std::size_t machines, int count) {
+  constexpr Time kEvery = 8s;
+  Plan plan = quiet_plan(machines);
+  plan.job.machine_of.clear();
+  plan.job.teams = {.count = static_cast<std::uint32_t>(machines), .size = 2, .max_restarts = 1000};
+  plan.job.teams.superseded_ranks = 8;
+  std::vector<MachineId> living(machines);
+  std::iota(living.begin(), living.end(), 0);
+  for (const MachineId id : living) {
+    plan.job.machines[id].slots = 2;
+    plan.job.teams.machine_of.insert(plan.job.teams.machine_of.end(), 2, id);
+  }
+  plan.arrivals.resize(count);
+  plan.finish = 6s;
+  for (std::size_t turn = 0; turn < plan.arrivals.size(); ++turn, plan.finish += kEvery) {
+    plan.arrivals[turn] = {.at = plan.finish, .start_up = 50ms};
+    MachineId& victim = living[random.below(machines)];
+    add_fault(plan, turn % 2 == 0 ? Kind::kKill : Kind::kPowerLoss, plan.finish + 2s, {victim});
+    victim = static_cast<MachineId>(machines + turn);
+  }
+  plan.ensemble = {machines, 2, 2s, false, plan.finish, 1};
+  plan.finish += 600s;
+  return plan;
+}
+
 // Worlds overlap, so that the job goes on once the first has no rank left.
 Plan storm_plan(Random& random, std::size_t machines, int count) {
   constexpr Time kEvery = 8s;

@@ -25,6 +25,10 @@ struct DrainScript {
 // A plan with worlds, in which machines join and retire around its faults and its finish. Faults
 // strike the new machines too.
 Plan joins_plan(Random& random, std::size_t machines);
+// A teams_plan with more machines that join.
+Plan team_joins_plan(Random& random, std::size_t machines);
+// Teams are killed all the time. `count` times, a machine joins and another is lost.
+Plan old_age_plan(Random& random, std::size_t machines, int count);
 // `count` times, a machine is lost or drained and another joins. The first ones go first.
 Plan storm_plan(Random& random, std::size_t machines, int count);
 // A machine is cut off while the other two admit three more. Those two crash, and the cut heals.

@@ -65,19 +65,26 @@ void Arrivals::ask(std::size_t index) {
 
 void Arrivals::added(Node& node, MachineId id, std::uint64_t token) {
   learned_at_[{node.id, id}] = simulation_.scheduler.now();
+  if (token == 0) return;
   Request& request = requests_[token - 1];
   if (request.sponsor != node.id) return;
   simulation_.scheduler.trace("m{} learns that host #{} is m{}", node.id, token, id);
   require(!std::exchange(request.id, id), "host #{} was added twice", token);
   request.added_at = simulation_.scheduler.now();
   const ArrivalScript& script = simulation_.plan.arrivals[token - 1];
-  if (script.fate == Fate::kStarts && !request.answered) return welcome(node, id, script.start_up);
+  if (script.fate == Fate::kStarts && !request.answered && welcome(node, id, script.start_up))
+    return;
   simulation_.statistics.count("machines that were added and never came up");
   if (std::exchange(request.answered, true) || script.fate == Fate::kHangsUp)
     node.machine().crash_confirmed(id);
 }
 
-void Arrivals::welcome(Node& sponsor, MachineId id, Time start_up) {
+bool Arrivals::welcome(Node& sponsor, MachineId id, Time start_up) {
+  const std::optional<protocol::Welcome> told = sponsor.machine().welcome(id);
+  if (!told) return false;
+  std::size_t bytes = 0;
+  for (const auto& part : told->parts) bytes += part.size();
+  simulation_.statistics.note("bytes in a welcome", static_cast<double>(bytes));
   require(sponsors_.emplace(id, sponsor.id).second, "two hosts were welcomed as m{}", id);
   Job& job = jobs_.emplace_back(simulation_.plan.job);
   for (auto each = static_cast<MachineId>(job.machines.size()); each <= id; ++each) {
@@ -85,12 +92,14 @@ void Arrivals::welcome(Node& sponsor, MachineId id, Time start_up) {
   }
   sponsor.connections().renew_lifelines();
   const protocol::Snapshot known = sponsor.machine().snapshot();
-  simulation_.scheduler.after(start_up, [=, this, &job, told = sponsor.machine().welcome(id)] {
+  simulation_.scheduler.after(start_up, [=, this, &job] {
     Node& node = simulation_.nodes.add(simulation_, id, job);
+    simulation_.later.set_catching_up(&node);
     node.run([&] {
-      node.machine().take_welcome(told);
+      node.machine().take_welcome(*told);
       node.machine().ask_to_join();
     });
+    simulation_.later.set_catching_up(nullptr);
     for (MachineId other = 0; other < known.machines.size(); ++other) {
       require(!is_final(known.machines[other]) || is_final(node.state_of(other)) ||
                   is_final(node.state_of(id)),
@@ -99,6 +108,7 @@ void Arrivals::welcome(Node& sponsor, MachineId id, Time start_up) {
     node.start();
     simulation_.strike_new_machine(node);
   });
+  return true;
 }
 
 void Arrivals::joined(const Node& node, MachineId id) {

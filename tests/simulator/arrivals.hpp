@@ -42,7 +42,7 @@ class Arrivals {
 
   void ask(std::size_t index);
   void drain(MachineId id);
-  void welcome(Node& sponsor, MachineId id, Time start_up);
+  bool welcome(Node& sponsor, MachineId id, Time start_up);
   bool is_calm(Time since) const;
 
   Simulation& simulation_;

@@ -78,6 +78,7 @@ Plan teams_plan(Random& random, std::size_t machines) {
   const auto count = static_cast<std::uint32_t>(1 + random.below(slots.size() / size));
   slots.resize(std::size_t{count} * size);
   plan.job.teams = {count, size, static_cast<std::uint32_t>(2 + random.below(6)), slots};
+  plan.job.teams.superseded_ranks = count % 3 == 0 ? 8 : 0;
   plan.ensemble = {count, size, random.pick<Time>({1s, 4s, 10s}), false, plan.finish};
   plan.finish += timing::kTeamWait + 600s;  // by when it must be over
   return plan;

@@ -29,7 +29,8 @@ struct EnsembleScript {
   std::uint32_t ranks = 0;
   Time longest{};  // of an attempt's ranks
   bool has_check = false;
-  Time kills_until{};  // with teams
+  Time kills_until{};       // with teams
+  double kill_rate = 0.95;  // of the attempts until then
 };
 
 // An ensemble, amid the faults, joins and drains of a random plan.

@@ -124,6 +124,14 @@ void LaterWorlds::ask(std::size_t index) {
 // A decision may be lost, but only with every machine that knew of it.
 bool LaterWorlds::check_agreed(const Node& node, const std::string& text) {
   simulation_.scheduler.trace("m{} learns that {}", node.id, text);
+  if (is_catching_up(node)) {
+    const auto found = std::ranges::find(decisions_, text, &Decision::text);
+    require(found != decisions_.end(), "only m{}'s welcome says that {}", node.id, text);
+    found->knowers.push_back(node.id);
+    std::size_t& known = decisions_known_[node.id];
+    known = std::max<std::size_t>(known, found - decisions_.begin() + 1);
+    return false;
+  }
   const std::size_t place = decisions_known_[node.id]++;
   if (place < decisions_.size() && decisions_[place].text != text) {
     for (const MachineId knower : decisions_[place].knowers) {

@@ -28,6 +28,9 @@ class LaterWorlds {
 
   // The node has been told of the next decision of the agreement. Returns whether it is the first.
   bool check_agreed(const Node& node, const std::string& text);
+  // Meanwhile it may be told of any of those that others know, and then goes on from the latest.
+  void set_catching_up(const Node* node) { catching_up_ = node; }
+  bool is_catching_up(const Node& node) const { return catching_up_ == &node; }
   bool runs_on(MachineId machine) const;  // any rank
   bool has_finished(const Node& asker, Rank rank) const;
   // No fault has had any effect from then on, and every machine is in the job.
@@ -60,6 +63,7 @@ class LaterWorlds {
   std::map<std::pair<MachineId, Rank>, LaterRank> ranks_;
   std::vector<Decision> decisions_;
   std::map<MachineId, std::size_t> decisions_known_;
+  const Node* catching_up_ = nullptr;
 };
 
 }  // namespace tidelock::simulator

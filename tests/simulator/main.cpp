@@ -53,6 +53,8 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "attempts") return attempts_plan(random, options.machines);
   if (options.scenario == "teams") return teams_plan(random, options.machines);
   if (options.scenario == "joins") return joins_plan(random, options.machines);
+  if (options.scenario == "team-joins") return team_joins_plan(random, options.machines);
+  if (options.scenario == "old-age") return old_age_plan(random, options.machines, options.trials);
   if (options.scenario == "storm") return storm_plan(random, options.machines, options.trials);
   if (options.scenario == "exodus") return exodus_plan(random, options.machines);
   if (options.scenario == "sponsors-crash") return sponsors_crash_plan(random);
@@ -119,11 +121,10 @@ int simulate(const Options& options) {
     if (options.fatal_errors) plan.program = Plan::Program::kFatalErrors;
     plan.bypasses = options.bypass || seed % 3 == 2;
     plan.late_gets = options.late_gets;
-    if (options.saves) {
-      plan.saves = options.scenario == "storm" ? Plan::Saves::kAmidSingleLosses
-                                               : Plan::Saves::kAmidAnyFaults;
-    }
-    if (options.mirrors) add_mirror_users(plan, options.scenario == "storm");
+    const bool has_single_losses = options.scenario == "storm" || options.scenario == "old-age";
+    if (options.saves)
+      plan.saves = has_single_losses ? Plan::Saves::kAmidSingleLosses : Plan::Saves::kAmidAnyFaults;
+    if (options.mirrors) add_mirror_users(plan, has_single_losses);
     plan.outside_news = options.outside_news;
     plan.nesting = options.nesting;
     if (options.patient) plan.window_handler_at = kForever;
@@ -161,6 +162,7 @@ int main(int argc, char** argv) try {
                    {"joins-in-delay", "exodus", "slow", "in-a-row", "silent-start", "overload"});
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"rush", "attempts", "teams", "unheard-end", "unheard-death"});
+  scenarios.insert(scenarios.end(), {"team-joins", "old-age"});
   scenarios.insert(scenarios.end(), {"full-link", "full-link-loss", "shared-link"});
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");
@@ -168,7 +170,7 @@ int main(int argc, char** argv) try {
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds to run");
   app.add_option("--machines", options.machines,
-                 "Optional only for random, worlds, joins, attempts and teams")
+                 "Optional only for random, worlds, joins, attempts, teams and team-joins")
       ->check(CLI::Range(2, 5000));
   app.add_option("--victims", options.victims, "How many machines an outage hits");
   app.add_option("--trials", options.trials, "Pauses and cuts, or a series' worlds, for each seed");
@@ -202,7 +204,7 @@ int main(int argc, char** argv) try {
   CLI11_PARSE(app, argc, argv);
   const bool draws_size = options.scenario == "random" || options.scenario == "worlds" ||
                           options.scenario == "joins" || options.scenario == "sponsors-crash" ||
-                          options.scenario == "attempts" || options.scenario == "teams";
+                          options.scenario == "attempts" || options.scenario.starts_with("team");
   if (!draws_size && options.victims >= options.machines) {
     throw std::invalid_argument("this scenario needs --machines, and fewer --victims than that");
   }

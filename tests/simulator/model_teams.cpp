@@ -50,6 +50,7 @@ void ModelTeams::team_ended(WorldId world, const protocol::AttemptResult& result
   std::uint32_t& kills = kills_[AttemptId::of(node_.directory().world(world)).member];
   if (result.progressed || result.cause == AttemptCause::kMachine) kills = 0;
   if (result.cause == AttemptCause::kKilled || result.cause == AttemptCause::kStalled) ++kills;
+  simulation_.teams.check_kills(node_, world, kills);
   must_fail_ |=
       result.cause == AttemptCause::kProgram || kills > simulation_.plan.job.teams.max_restarts;
   require(real_.failure().has_value() == must_fail_, "m{} judges a team's restarts wrongly",

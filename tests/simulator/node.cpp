@@ -177,22 +177,26 @@ std::unique_ptr<protocol::Memory> Node::open_memory(Rank rank, const wire::Expos
 
 void Node::write_fate(Rank rank, wire::Fate fate, std::uint32_t number) {
   if (fate != wire::Fate::kFailed) return;
-  failures_.push_back(rank);
-  require(number == failures_.size(), "m{} has skipped a failure's number", id);
+  std::vector<Rank>& failures = failures_[directory_.family_of(rank)];
+  failures.push_back(rank);
+  require(number == failures.size(), "m{} has skipped a failure's number", id);
+}
+
+void Node::erase_ranks(const Erasure& erased) {
+  simulation_.statistics.count("worlds erased");
+  for (Rank rank = erased.gap_first; rank < erased.gap_end; ++rank) {
+    require(machine_.data().ends().is_fenced(rank) && directory_.machine_of(rank) == kNowhere &&
+                directory_.is_forgotten(directory_.world_of(rank)),
+            "m{} has erased rank {}, which may yet act", id, rank);
+  }
 }
 
 void Node::read_fates(Rank rank, const wire::Record& record, std::uint32_t& heard,
                       const std::function<void(Rank)>& hear) const {
   const auto [fate, count] = record.as<wire::Fates>().value();
   if (fate != wire::Fate::kFailed) return;
-  bool concerns_it = heard == 0;  // a new rank is told how long its machine's list is
-  while (heard < count) {
-    const Rank failed = failures_.at(heard++);
-    if (directory_.family_of(failed) != directory_.family_of(rank)) continue;
-    concerns_it = true;
-    hear(failed);
-  }
-  require(concerns_it, "rank {} was told of failures, and none is of its family", rank);
+  require(heard < count, "rank {} was told of failures, and none is new", rank);
+  while (heard < count) hear(failures_.at(directory_.family_of(rank)).at(heard++));
 }
 
 void Node::machine_changed(MachineId machine, protocol::MachineState state) {

@@ -61,6 +61,7 @@ class Node final : protocol::Machine::Host {
   }
   void send_datagram(MachineId to, Bytes payload) override;
   void rank_attached(Rank /*rank*/, std::int64_t /*pid*/) override {}
+  void erase_ranks(const Erasure& erased) override;
   void write_fate(Rank rank, wire::Fate fate, std::uint32_t number) override;
   void machine_changed(MachineId machine, protocol::MachineState state) override;
   void health_changed(MachineId machine, const protocol::MachineHealth& health) override;
@@ -108,7 +109,7 @@ class Node final : protocol::Machine::Host {
   std::vector<Scheduler::Task> waiting_;
   std::deque<Datagram> datagrams_;
   std::optional<protocol::Verdict> verdict_;
-  std::vector<Rank> failures_;
+  std::map<WorldId, std::vector<Rank>> failures_;
   Directory directory_;
   Connections connections_;
   std::unique_ptr<NodeAttempts> attempts_;  // in an ensemble, or with teams

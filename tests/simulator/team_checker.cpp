@@ -19,9 +19,9 @@ TeamStory& TeamChecker::story(AttemptId id) {
                 .tolerant = random.chance(0.2),
                 .meets_errors = random.chance(0.6)};
   its.progresses = random.chance(0.8);
-  if (random.chance(simulation_.scheduler.now() < script.kills_until ? 0.95 : 0.2)) {
+  if (random.chance(simulation_.scheduler.now() < script.kills_until ? script.kill_rate : 0.2)) {
     its.script.ending = Ending::kKill;
-  } else if (random.chance(0.05)) {
+  } else if (script.kill_rate < 1 && random.chance(0.05)) {
     its.script.ending = random.pick({Ending::kExitCode, Ending::kAbort});
   }
   return its;
@@ -74,11 +74,22 @@ void TeamChecker::ended(const Node& node, WorldId world, const protocol::Attempt
   TeamStory& its = story(id);
   its.ended_at = simulation_.scheduler.now();
   its.is_done = result.cause == AttemptCause::kNone;
-  require(!result.progressed || its.progresses, "a team passes for having got further");
+  require(!result.progressed || its.progresses || simulation_.plan.saves != Plan::Saves::kNone,
+          "a team passes for having got further");
   require(
       result.progressed || !its.progresses || its.is_done || result.cause == AttemptCause::kMachine,
       "a team's progress was lost");
   check_cause(its, result.cause);
+}
+
+void TeamChecker::check_kills(const Node& node, WorldId world, std::uint32_t kills) {
+  const AttemptId id = AttemptId::of(node.directory().world(world));
+  const std::uint32_t agreed = kills_.try_emplace({id, story(id).ended_at}, kills).first->second;
+  require(kills == agreed || (kills < agreed && simulation_.later.is_catching_up(node)),
+          "m{} counts {} kills of team {}, and others {}", node.id, kills, id.member, agreed);
+  Statistics& statistics = simulation_.statistics;
+  statistics.note("worlds kept", static_cast<double>(node.directory().kept_worlds().size()));
+  statistics.note("amendments kept", static_cast<double>(node.membership().amendments_kept()));
 }
 
 // No fault of a machine may be charged to the program, which would end the job.
@@ -90,8 +101,10 @@ void TeamChecker::check_cause(const TeamStory& story, AttemptCause cause) {
   require(cause > AttemptCause::kKilled || cause == fated,
           "a team ended with cause {} and not with {}", static_cast<int>(cause),
           static_cast<int>(fated));
-  require(cause != AttemptCause::kStalled || !simulation_.later.is_calm(story.started_at),
-          "a team passes for having met a silence");
+  const bool may_pause = simulation_.plan.mirrors != Plan::Saves::kNone;
+  require(
+      cause != AttemptCause::kStalled || may_pause || !simulation_.later.is_calm(story.started_at),
+      "a team passes for having met a silence");
   const auto is_lost = [this](Place place) {
     return simulation_.later.is_out(simulation_.nodes[place.machine]);
   };

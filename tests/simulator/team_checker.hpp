@@ -29,6 +29,8 @@ class TeamChecker {
   TeamStory& story(AttemptId id);
   void started(const Node& node, WorldId world);
   void ended(const Node& node, WorldId world, const protocol::AttemptResult& result);
+  // The count for --max-restarts after that attempt, which a new machine must come to as well.
+  void check_kills(const Node& node, WorldId world, std::uint32_t kills);
   bool are_all_done() const;
 
  private:
@@ -37,6 +39,7 @@ class TeamChecker {
 
   Simulation& simulation_;
   std::map<AttemptId, TeamStory> stories_;
+  std::map<std::pair<AttemptId, Time>, std::uint32_t> kills_;  // by attempt and its end
 };
 
 }  // namespace tidelock::simulator

@@ -44,3 +44,19 @@ def test_a_job_outlives_its_machines_many_times_over(mpi):
 def test_hosts_that_join_in_a_burst_of_delay_get_no_older_machine_named_slow(mpi):
     output = simulate(mpi, "joins-in-delay", "--machines", 3, "--seeds", 800)
     assert figure(output, "seeds") == 800
+
+
+def test_machines_join_teams_whose_first_attempts_are_erased(mpi):
+    output = simulate(mpi, "team-joins", "--seeds", 40)
+    assert figure(output, "worlds erased") > 0
+    assert figure(output, "machines that joined amid faults") > 0
+
+
+def test_a_job_with_teams_keeps_and_tells_no_more_at_four_times_the_age(mpi):
+    young, old = (
+        simulate(mpi, "old-age", "--machines", 4, "--trials", losses, "--mirrors", "--saves")
+        for losses in (8, 32)
+    )
+    assert figure(old, "worlds erased") > 3 * figure(young, "worlds erased")
+    for cost in ("worlds kept", "amendments kept", "bytes in a welcome"):
+        assert figure(old, cost, "most") < 2 * figure(young, cost, "most")

@@ -121,10 +121,13 @@ def test_a_job_ends_with_its_saves_on_disk_once_every_host_has_had_sigterm(teams
     assert all(f"team {team}" in listed for team in net.hosts)
 
 
-def slow_down(teams, group, stopped, running):
+def slow_down(teams, group, stopped, running, moves=0):
+    """Until it is named, and so many teams have started again."""
     deadline = time.monotonic() + 120
-    while not teams.events("machine_slow"):
-        assert time.monotonic() < deadline, "it was never found slow"
+    while not teams.events("machine_slow") or moves > sum(
+        each["attempt"] > 1 for each in teams.events("team_started")
+    ):
+        assert time.monotonic() < deadline, "it was never found slow, or never left"
         os.killpg(group, signal.SIGSTOP)
         time.sleep(stopped)
         os.killpg(group, signal.SIGCONT)
@@ -133,7 +136,7 @@ def slow_down(teams, group, stopped, running):
 
 def test_teams_save_and_leave_a_slow_machine(teams):
     start(teams, SPREAD, 4)
-    slow_down(teams, teams.places(2)[1].group, 0.7, 0.3)
+    slow_down(teams, teams.places(2)[1].group, 0.7, 0.3, moves=2)
     for team in (2, 3):
         assert_moved(teams, team, "slow", [2, 4])
     teams.finish()

@@ -5,6 +5,13 @@
 namespace tidelock::mpi::port {
 namespace {
 
+TEST(ByRank, ItsFirstEntryMayBeFarAboveLaterOnes) {
+  ByRank<Rank> table;
+  for (const Rank rank : {2'000'000U, 1'999'990U, 70U, 2'000'100U}) table.get(rank, rank);
+  for (const Rank rank : {2'000'000U, 1'999'990U, 70U, 2'000'100U}) EXPECT_EQ(table[rank], rank);
+  EXPECT_EQ(table.find(3), nullptr);
+}
+
 TEST(ByRank, AnEntryStaysInPlaceWhileOthersComeAndGo) {
   ByRank<int> table;
   const int* kept = &table.get(3, 30);

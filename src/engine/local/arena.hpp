@@ -27,6 +27,7 @@ class Arena {
   // the ranks here all that the directory has.
   void add_ranks(const Directory& directory);
   Mapping open_mailbox(const Directory& directory, Rank rank);
+  void erase_ranks(const Erasure& erased);
   std::uint64_t mailbox_of(Rank rank) const {
     return rank_table_.as<wire::RankEntry>()[rank].mailbox;
   }
@@ -46,7 +47,7 @@ class Arena {
   bool is_scrapped(SlotId slot) const { return scrapper_.is_done(slots_[number_of(slot)].scrap); }
   void scrap_mailbox(std::uint64_t offset);
   // The same for the last time. Where `ulimit -f` leaves few offsets, a later rank may then get it.
-  void retire_mailbox(Rank rank);
+  void retire_mailbox(Rank rank, std::uint64_t offset);
   void scrap(const wire::SharedBlock& block) { scrapper_.scrap(block.offset, block.bytes); }
 
  private:
@@ -57,13 +58,16 @@ class Arena {
 
   struct Retired {
     Rank rank;
+    std::uint64_t offset;
     std::uint64_t scrap;
   };
 
   std::uint64_t find_mailbox(const Directory& directory);
+  void commit_fixture(std::uint64_t offset, std::uint64_t bytes) const;
+  Mapping map_sparse(std::uint64_t offset, std::uint64_t bytes) const;
   Mapping map_fixture(std::uint64_t offset, std::uint64_t bytes) const;
   std::uint64_t take_table(std::uint64_t bytes) const;
-  void place_rank_table(std::uint64_t offset, std::size_t room);
+  void make_room_for_ranks(const Directory& directory);
 
   const MachineId self_;
   std::vector<Slot> slots_;
@@ -73,7 +77,8 @@ class Arena {
   Mapping team_table_;
   std::mutex rank_table_mutex_;
   Mapping rank_table_;
-  Rank ranks_ = 0;  // in it
+  std::size_t room_for_ranks_ = 0;  // at its offset
+  Rank ranks_ = 0;                  // in it
   std::vector<Retired> retired_;
   Scrapper scrapper_;
 };

@@ -33,6 +33,7 @@ void Ports::open(Rank rank) {
 }
 
 void Ports::add_ranks() {
+  by_rank_.skip_to(directory_.skipped_to());
   const auto first = static_cast<Rank>(by_rank_.size());
   arena_.add_ranks(directory_);
   by_rank_.grow_to(directory_.ranks_to_come());
@@ -81,9 +82,23 @@ void Ports::free_hidden() {
   for (; !hidden_.empty(); hidden_.pop_front()) {
     const RankPort& port = hidden_.front();
     Slot& slot = slots_[number_of(slot_of(port.rank()))];
-    if (const auto last = std::exchange(slot.last_freed, port.rank())) arena_.retire_mailbox(*last);
+    if (const auto last = std::exchange(slot.last_freed, std::pair(port.rank(), port.offset())))
+      arena_.retire_mailbox(last->first, last->second);
     arena_.scrap_mailbox(port.offset());
   }
+}
+
+bool Ports::has_ports(Rank first, Rank end) {
+  const auto is_theirs = [&](const RankPort& each) {
+    return each.rank() >= first && each.rank() < end;
+  };
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(ports_, is_theirs) || std::ranges::any_of(hidden_, is_theirs);
+}
+
+void Ports::erase_ranks(const Erasure& erased) {
+  by_rank_.erase(erased);
+  arena_.erase_ranks(erased);
 }
 
 wire::Traffic<std::uint64_t> Ports::traffic() {

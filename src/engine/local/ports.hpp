@@ -15,7 +15,8 @@ class Ports {
   struct Slot {
     std::atomic<RankPort*> port = nullptr;
     std::atomic<Rank> rank = kMostRanks;  // the latest
-    std::optional<Rank> last_freed;       // of the ranks whose ports are gone
+    // Of the ranks whose ports are gone, with its mailbox.
+    std::optional<std::pair<Rank, std::uint64_t>> last_freed;
   };
 
   // Throws as the arena does.
@@ -35,6 +36,8 @@ class Ports {
   bool hide_ended();
   // Frees those, once no other thread can be using one.
   void free_hidden();
+  bool has_ports(Rank first, Rank end);
+  void erase_ranks(const Erasure& erased);  // that have none
   // Of all ranks that have ever run here.
   wire::Traffic<std::uint64_t> traffic();
 
@@ -44,7 +47,7 @@ class Ports {
   const Directory& directory_;
   const MachineId self_;
   Arena& arena_;
-  Table<std::atomic<RankPort*>> by_rank_;
+  SparseTable<std::atomic<RankPort*>> by_rank_;
   std::vector<Slot> slots_;
   std::vector<Rank> ended_;
   wire::Traffic<std::uint64_t> hidden_traffic_{};

@@ -29,18 +29,18 @@ void Additions::request(Agents::Entry& through, const Json& message, bool job_is
     if (is_new && job_is_ending) throw UserError("the job is ending", 1);
     if (is_new) start(token, locate(message.at("host")), {});
   } catch (const UserError& error) {
-    result->second = {{"error", error.what()}, {"status", error.status}};
+    result->second = pack({{"error", error.what()}, {"status", error.status}});
   } catch (const std::system_error& error) {
-    result->second = {{"error", error.what()}};
+    result->second = pack({{"error", error.what()}});
   }
-  if (!result->second.is_null())
-    Agents::send(through, "added", {{"token", token}, {"result", result->second}});
+  if (!result->second.empty())
+    Agents::send(through, "added", {{"token", token}, {"result", unpack(result->second)}});
 }
 
 void Additions::add(std::uint64_t token, const Host& host, const std::vector<Host>& others) try {
   start(token, host, others);
 } catch (const std::runtime_error& error) {
-  results_[token] = {{"error", error.what()}};
+  results_[token] = pack({{"error", error.what()}});
 }
 
 Host Additions::locate(const std::string& text) const {
@@ -82,9 +82,9 @@ void Additions::fail(Agents::Entry& agent, const std::string& reason) {
            {{"error", formatted("cannot add {}: {}", plan_.hosts[agent.machine].name, reason)}});
 }
 
-void Additions::conclude(const Agents::Entry& agent, Json result) {
+void Additions::conclude(const Agents::Entry& agent, const Json& result) {
   if (const auto done = pending_.extract(agent.machine))
-    results_[done.mapped().token] = std::move(result);
+    results_[done.mapped().token] = pack(result);
 }
 
 void Additions::tick() {

@@ -33,13 +33,13 @@ class Additions {
 
   Host locate(const std::string& text) const;
   void start(std::uint64_t token, const Host& host, const std::vector<Host>& others);
-  void conclude(const Agents::Entry& agent, Json result);
+  void conclude(const Agents::Entry& agent, const Json& result);
 
   Plan& plan_;
   Agents& agents_;
   const RunningClock& clock_;
   std::map<MachineId, Pending> pending_;
-  std::map<std::uint64_t, Json> results_;  // by token; null until there is one
+  std::map<std::uint64_t, std::string> results_;  // by token, and packed; empty until there is one
 };
 
 }  // namespace tidelock::launch

@@ -148,6 +148,8 @@ void Channel::greet(std::string_view greeting) {
 
 void Channel::fail(const std::string& why, int error) {
   close();
+  std::string().swap(input_);  // the launcher keeps the channel of every agent that has gone
+  std::string().swap(output_);
   if (handlers_.lost) handlers_.lost(why, error);
 }
 

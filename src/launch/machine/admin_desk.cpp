@@ -178,9 +178,9 @@ Json AdminDesk::describe_job() const {
   };
   // Of an ensemble or teams, only the attempts that run are listed.
   Json attempts = Json::array();
-  for (std::uint32_t id = 1; plan_.has_attempts() && id < directory.worlds(); ++id) {
-    const WorldEntry& world = directory.world(WorldId{id});
-    if (world.has_ended || world.end > directory.ranks()) continue;
+  for (const WorldId id : plan_.has_attempts() ? directory.kept_worlds() : std::vector<WorldId>{}) {
+    const WorldEntry& world = directory.world(id);
+    if (id == kFirstWorld || world.has_ended || world.end > directory.ranks()) continue;
     const auto [member, number] = protocol::AttemptId::of(world);
     attempts.push_back(
         {{"member", plan_.has_teams() ? std::to_string(member) : ensemble_->member_name(member)},

@@ -41,14 +41,15 @@ void AdminDesk::machine_added(MachineId machine, std::uint64_t token) {
   if (visitor == visitors_.end() || !visitor->channel.value().is_open())
     return engine_.disown(machine);
   for (const MachineId old : visitor->old_selves) engine_.note_replaced(old);
-  const protocol::Welcome welcome = engine_.welcome(machine);
+  const std::optional<protocol::Welcome> welcome = engine_.welcome(machine);
+  if (!welcome) return admission_refused(token, "it is no longer in the job");
   Strings parts;
-  for (const auto& part : welcome.parts)
+  for (const auto& part : welcome->parts)
     parts.emplace_back(reinterpret_cast<const char*>(part.data()), part.size());
   visitor->channel.value().send("admit", {{"added", plan_.added_hosts()},
                                           {"seconds", seconds_run()},
                                           {"run", engine_.run_name()},
-                                          {"from", welcome.from},
+                                          {"from", welcome->from},
                                           {"parts", parts}});
 }
 

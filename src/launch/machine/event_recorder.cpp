@@ -139,7 +139,9 @@ void EventRecorder::world_ended(WorldId world) {
 }
 
 void EventRecorder::rank_failed(const protocol::RankEnd& end) {
-  failed_ranks_.emplace_back(end.rank, end.wait_status, directory_->machine_of(end.rank));
+  // Each attempt has an end of its own.
+  if (!plan_.has_attempts())
+    failed_ranks_.emplace_back(end.rank, end.wait_status, directory_->machine_of(end.rank));
   if (directory_->machine_of(end.rank) != self_) return;
   Json failure = record("rank_failed", self_);
   failure["rank"] = end.rank;
@@ -165,8 +167,9 @@ void EventRecorder::lock_event(const protocol::LockEvent& event) {
   using Kind = protocol::LockEvent::Kind;
   constexpr std::array kNames{"lock_reclaimed", "waiter_dropped", "operation_refused",
                               "lock_held_long"};
+  const MachineId home = directory_->machine_of(event.origin);
   Json entry =
-      record(kNames.at(static_cast<std::size_t>(event.kind)), directory_->machine_of(event.origin));
+      record(kNames.at(static_cast<std::size_t>(event.kind)), home != kNowhere ? home : self_);
   entry.update({{"rank", event.origin},
                 {"target", event.target},
                 {"window", name_of_window(event.window)},

@@ -14,7 +14,7 @@ struct Numbered {
 
 // The command of a rank that was not started like another.
 Numbered command_of(const WorldEntry& world, Rank rank) {
-  const WorldOrder& order = world.order.value();
+  const WorldOrder& order = *world.order;
   Rank index = rank - world.first;
   for (const RankRun& run : order.like) index -= run.count;
   Bytes rest = order.commands;
@@ -40,9 +40,9 @@ Numbered program_of(const Plan& plan, const Directory& directory, Rank rank) {
   for (;;) {
     rank = original_of(plan, directory, rank);
     const WorldEntry& world = directory.world(directory.world_of(rank));
-    const Numbered its =
-        world.order ? command_of(world, rank)
-                    : Numbered{plan.programs[plan.program_of(rank)], plan.program_of(rank)};
+    const Numbered its = world.order != nullptr ? command_of(world, rank)
+                                                : Numbered{plan.programs[plan.program_of(rank)],
+                                                           plan.program_of(rank)};
     if (own) {
       Strings& settings = own->program.environment;
       settings.insert(settings.begin(), its.program.environment.begin(),
@@ -50,7 +50,7 @@ Numbered program_of(const Plan& plan, const Directory& directory, Rank rank) {
     } else {
       own = its;
     }
-    if (!world.order) return *own;
+    if (world.order == nullptr) return *own;
     rank = world.order->asker;
   }
 }

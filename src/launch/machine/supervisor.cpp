@@ -247,8 +247,6 @@ class MachineSupervisor final : public engine::Supervisor {
     accountant_.finish();
     send_events();
     Json outcome = events_.outcome(verdict);
-    if (plan_.has_attempts())
-      outcome["failed_ranks"] = Json::array();  // each attempt has had its own end
     if (plan_.has_attempts() && outcome.at("expelled") && !outcome.at("retired"))
       outcome["status"] = protocol::kUnfinishedStatus;
     const bool has_written_all = ensemble_ != nullptr && verdict.all_ended;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -26,13 +27,13 @@ class ByRank {
   }
 
   T* find(Rank rank) const {
-    if (rank / kPerPage >= pages_.size() || !pages_[rank / kPerPage]) return nullptr;
-    return (*pages_[rank / kPerPage])[rank % kPerPage].get();
+    if (page_of(rank) >= pages_.size() || !pages_[page_of(rank)]) return nullptr;
+    return (*pages_[page_of(rank)])[rank % kPerPage].get();
   }
 
   void erase(Rank rank) {
     if (find(rank) == nullptr) return;
-    std::unique_ptr<Page>& page = pages_[rank / kPerPage];
+    std::unique_ptr<Page>& page = pages_[page_of(rank)];
     (*page)[rank % kPerPage].reset();
     if (std::ranges::all_of(*page, [](const auto& entry) { return !entry; })) page.reset();
   }
@@ -41,14 +42,23 @@ class ByRank {
   static constexpr Rank kPerPage = 64;
   using Page = std::array<std::unique_ptr<T>, kPerPage>;
 
+  Rank page_of(Rank rank) const { return rank / kPerPage - first_page_; }
+
   template <class... Arguments>
   [[gnu::noinline]] T& add(Rank rank, Arguments... arguments) {
-    if (rank / kPerPage >= pages_.size()) pages_.resize(rank / kPerPage + 1);
-    std::unique_ptr<Page>& page = pages_[rank / kPerPage];
+    if (pages_.empty()) first_page_ = rank / kPerPage;
+    if (rank / kPerPage < first_page_) {
+      const Rank more = std::exchange(first_page_, rank / kPerPage) - rank / kPerPage;
+      pages_.resize(pages_.size() + more);
+      std::rotate(pages_.begin(), pages_.end() - more, pages_.end());
+    }
+    if (page_of(rank) >= pages_.size()) pages_.resize(page_of(rank) + 1);
+    std::unique_ptr<Page>& page = pages_[page_of(rank)];
     if (!page) page = std::make_unique<Page>();
     return *((*page)[rank % kPerPage] = std::make_unique<T>(arguments...));
   }
 
+  Rank first_page_ = 0;  // a late attempt has no use for those of the ranks before it
   std::vector<std::unique_ptr<Page>> pages_;
 };
 

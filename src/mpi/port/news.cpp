@@ -130,11 +130,7 @@ bool failed(Rank rank) { return failure_number(rank) != 0; }
 
 bool has_finalized(Rank rank) { return number_among(wire::Fate::kFinalized, rank) != 0; }
 
-bool any_failed() {
-  static std::uint32_t strangers = 0;  // the first so many to fail are of other families
-  while (strangers < failures() && !is_in_family(failed_rank(strangers + 1))) ++strangers;
-  return strangers < failures();
-}
+bool any_failed() { return failures() > 0; }
 
 bool cut_off(Rank rank) { return peer_state_of(rank).reach == wire::Reach::kCutOff; }
 bool lost_majority() { return heard.lost_majority; }

@@ -110,7 +110,7 @@ void wait_until(Done done) {
 // What this rank has heard so far. Failure is final and never mistaken.
 bool failed(Rank rank);
 bool any_failed();  // of those with which it could communicate
-// Failures are numbered from 1, in the order heard. They may include other families'.
+// The failures in its family are numbered from 1, in the order heard.
 std::uint32_t failures();
 std::uint32_t failure_number(Rank rank);  // zero unless failed(rank)
 Rank failed_rank(std::uint32_t number);

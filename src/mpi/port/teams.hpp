@@ -16,7 +16,7 @@ wire::TeamState team_state(std::uint32_t team);
 // Rises after each change in any of those.
 std::uint64_t team_changes();
 // The first attempt of member 0, unless the rank is in a team or an ensemble. It must be below
-// ranks_so_far().
+// ranks_so_far(). For an erased rank, which has failed, the number is 0.
 AttemptId attempt_of(Rank rank);
 // Takes any number. The first world is always running.
 wire::WorldFate end_of_world(Rank rank);

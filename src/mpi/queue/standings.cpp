@@ -49,7 +49,8 @@ Standing standing_of(Rank rank) {
   }
   if (fate == wire::WorldFate::kRunning) return Standing::kLive;
   if (fate == wire::WorldFate::kSucceeded) return Standing::kSucceeded;
-  const std::uint32_t team = port::attempt_of(rank).member;
+  const auto [team, number] = port::attempt_of(rank);
+  if (number == 0) return Standing::kGone;  // so long ago that nobody knows its team
   if (team == port::attempt_of(port::my_rank()).member) return Standing::kForerunner;
   return has_forfeited(port::team_state(team)) ? Standing::kGone : Standing::kComingBack;
 }

@@ -51,6 +51,10 @@ void fields(auto& io, Is<View> auto& s) {
   io(s.number, s.removed, s.crashed, s.amendments);
   fields(io, s.changes);
 }
+void fields(auto& io, Is<Recap> auto& s) {
+  io(s.worlds, s.ranks, s.view, s.machines, s.amendment);
+  fields(io, s.changes);
+}
 void fields(auto& io, Is<NewsItem> auto& s) {
   io(s.kind, s.subject, s.detail, s.version);
   if (s.kind == NewsItem::Kind::kRevoked || s.kind == NewsItem::Kind::kWorld) io(s.report);
@@ -86,6 +90,7 @@ void fields(auto& io, Is<Datagram> auto& s) {
 using Count = std::uint16_t;
 
 constexpr std::uint8_t kBundleMark = 2;  // a datagram begins with 0 or 1
+constexpr std::uint8_t kRecapMark = 3;
 
 std::size_t bitmap_bytes(std::size_t machines) { return (machines + 7) / 8; }
 
@@ -380,6 +385,21 @@ void WorldChanges::merge(const WorldChanges& other) {
 
 std::vector<std::byte> encode(const Datagram& datagram) { return write(datagram); }
 std::vector<std::byte> encode(const WorldReport& report) { return write(report); }
+
+std::vector<std::byte> encode(const Recap& recap) {
+  Writer writer;
+  writer(kRecapMark);
+  fields(writer, recap);
+  return writer.take();
+}
+
+std::optional<Recap> decode_recap(Bytes bytes) {
+  if (wire::take<std::uint8_t>(bytes) != kRecapMark) return std::nullopt;
+  Reader reader(bytes);
+  Recap recap;
+  fields(reader, recap);
+  return reader.read_exactly() ? std::optional(std::move(recap)) : std::nullopt;
+}
 
 bool add_to_bundle(std::vector<std::byte>& bundle, Bytes datagram) {
   Writer writer;

@@ -106,6 +106,16 @@ struct View {
   WorldChanges changes;
 };
 
+// A part of a welcome: changes that some views have made, or an amendment that is still passed on.
+struct Recap {
+  std::uint32_t worlds = 0;  // that there were before a start
+  Rank ranks = 0;            // likewise
+  WorldChanges changes;
+  std::uint32_t view = 0;      // of the amendment
+  std::uint32_t machines = 0;  // that there were before it
+  std::vector<std::byte> amendment;
+};
+
 struct NewsItem {
   enum class Kind : std::uint8_t {
     kCrashed,     // subject: the machine
@@ -265,6 +275,9 @@ inline constexpr std::size_t kLargestPayload = 1500 - 20 - 8 - 32 - 8;
 
 std::vector<std::byte> encode(const Datagram& datagram);
 std::vector<std::byte> encode(const WorldReport& report);
+std::vector<std::byte> encode(const Recap& recap);
+// Nothing if the bytes are those of a datagram.
+std::optional<Recap> decode_recap(Bytes bytes);
 // These return nothing unless the bytes are well formed, and name only what the directory has. The
 // changes of a view or a ballot are checked only when they are made.
 // Sets and ages get the directory's size. Of a sender that knows more machines, no word of a crash

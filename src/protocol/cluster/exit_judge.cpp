@@ -197,7 +197,7 @@ void ExitJudge::forget_released_ends() {
 }
 
 bool ExitJudge::is_failure(const RankEnd& end) const {
-  return progress_.initialized || world_.order || WIFSIGNALED(end.wait_status);
+  return progress_.initialized || world_.order != nullptr || WIFSIGNALED(end.wait_status);
 }
 
 std::optional<MachineId> ExitJudge::parent_if_done(const MachineSet& done,

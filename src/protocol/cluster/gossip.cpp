@@ -225,12 +225,19 @@ void Gossip::record(const View& entered, Time now) {
   wishes().retirements.clear();
   retirement_.was_wished = false;
   if (!entered.changes.empty()) {
-    amendments_.push_back({entered.number, encode({.view = entered})});
-    amendments_.back().payload.shrink_to_fit();
+    ++amendments_made_;
+    const auto machines = static_cast<std::uint32_t>(entered.crashed.size());
+    keep({entered.number, machines, encode({.view = entered})});
   }
   if (!entered.changes.ends.empty()) ends_wished_at_ = now;
-  owner_.entered(entered);
+  owner_.entered(entered.changes);
   forget_failures(entered.changes.ends);
+}
+
+void Gossip::keep(Amendment amendment) {
+  amendment.payload.shrink_to_fit();
+  owner_.amended(amendment.payload, amendment.machines);
+  amendments_.push_back(std::move(amendment));
 }
 
 void Gossip::review(Time now) {

@@ -22,7 +22,9 @@ class Gossip {
     Roster::Report machine_changed;
     std::function<void(MachineId machine)> health_changed;
     std::function<void(const NewsItem& item)> heard;  // of a rank, context or world; once for each
-    std::function<void(const View& view)> entered;    // if this machine is a member of it
+    // For each view of which this machine is a member, after the next if it is an amendment.
+    std::function<void(const WorldChanges& changes)> entered;
+    std::function<void(Bytes amendment, std::size_t machines_before)> amended;
     std::function<void(const Admission&)> add_machine;  // to the directory
     std::function<void()> write_off_failures;           // see establishing.cpp
     const WorldProgress& progress;                      // rides on heartbeats
@@ -56,7 +58,8 @@ class Gossip {
   void wish_end(const WorldEnd& end, Time now);
   // Begins a ballot if there is reason to. Each tick does too.
   void propose(Time now);
-  std::size_t amendments() const { return amendments_.size(); }
+  std::size_t amendments() const { return amendments_made_; }
+  std::size_t amendments_kept() const { return amendments_.size(); }
   // What a new rank of the family has not been told.
   EarlierNews news_of(WorldId family) const;
   std::vector<wire::RankNews> news_on(std::uint64_t topic) const;
@@ -71,7 +74,8 @@ class Gossip {
   void join_round(Time now);
 
   // What a machine that has just been added must know, and how it takes in each part of that.
-  Welcome welcome(MachineId machine);
+  Welcome welcome(MachineId machine, const std::vector<Recap>& history);
+  void catch_up(const Recap& recap, Time now);
   void catch_up(MachineId from, const Datagram& datagram, Time now);
   void wish_to_join() { wishes().joins = {self_}; }
 
@@ -103,6 +107,13 @@ class Gossip {
   const health::Account& health() const { return health_; }
 
  private:
+  struct Amendment {
+    std::uint32_t view;
+    std::uint32_t machines;  // before it
+    std::vector<std::byte> payload;
+    int rounds = 0;
+  };
+
   void receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now);
   void receive_parting(const Parting& parting, Time now);
   void receive_from_parted(MachineId from, const Datagram& datagram, Time now);
@@ -114,6 +125,7 @@ class Gossip {
   void follow_removals(Time now);
   void follow_own_removal();
   void record(const View& entered, Time now);
+  void keep(Amendment amendment);
   void grow(Time now);
   NewsBatch next_news(MachineId to);
   void review(Time now);
@@ -153,12 +165,8 @@ class Gossip {
   int calm_rounds_ = 0;                          // in a row in which that was the same
   std::size_t written_off_ = 0;                  // failures
   std::uint32_t followed_view_ = 0;
-  // As datagrams, which take a fraction of the memory.
-  struct Amendment {
-    std::uint32_t view;
-    std::vector<std::byte> payload;
-  };
-  std::deque<Amendment> amendments_;
+  std::deque<Amendment> amendments_;  // that some member may lack
+  std::size_t amendments_made_ = 0;
   Time ends_wished_at_{};  // or the last was granted
   int flushes_ = 0;        // since the last tick
   Time next_quick_reply_ = Time::min();

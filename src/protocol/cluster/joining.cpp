@@ -1,16 +1,15 @@
 // A machine joins in two views. The first adds it without a vote, and the member that asked for
-// that tells it all that the job has decided and heard. It then asks for the second itself, which
-// gives it its vote. So a machine that never comes up costs no majority.
+// that tells it what still matters of all that the job has decided and heard. It then asks for the
+// second itself, which gives it its vote. So a machine that never comes up costs no majority.
 #include "protocol/cluster/gossip.hpp"
 
 namespace tidelock::protocol::cluster {
 
-// A machine that is catching up has itself and all earlier ones in its directory already.
+constexpr std::size_t kMostInRecap = 4096;  // of machines
+
 void Gossip::follow_machine_changes(const WorldChanges& changes, Time now) {
   const MachineSet& members = views_.members();
-  std::size_t id = members.size() - changes.admissions.size();
   for (const Admission& admission : changes.admissions) {
-    if (id++ < directory_.machines()) continue;
     owner_.add_machine(admission);
     grow(now);
     std::erase_if(wishes().admissions,
@@ -35,10 +34,28 @@ void Gossip::grow(Time now) {
   overlay_.relink(roster_.final());
 }
 
-Welcome Gossip::welcome(MachineId machine) {
+// The new machine has itself and all earlier ones in its directory already. It needs the amendments
+// only to pass them on, as it may soon be the last to have them.
+Welcome Gossip::welcome(MachineId machine, const std::vector<Recap>& history) {
   Welcome whole{self_};
   const auto add = [&](const Datagram& part) { whole.parts.push_back(encode(part)); };
-  for (const Amendment& amendment : amendments_) whole.parts.push_back(amendment.payload);
+  const auto add_recap = [&](const Recap& part) { whole.parts.push_back(encode(part)); };
+  WorldChanges changes;
+  for (auto id = static_cast<MachineId>(directory_.start().machines.size());
+       id < directory_.machines(); ++id) {
+    if (id > machine) changes.admissions.push_back({.entry = directory_.machine(id)});
+    if (directory_.has_joined(id)) changes.joins.push_back(id);
+    if (changes.joins.size() == kMostInRecap) add_recap({.changes = std::exchange(changes, {})});
+  }
+  for (MachineId id = 0; id < directory_.machines(); ++id) {
+    if (directory_.has_retired(id)) changes.retirements.push_back(id);
+    if (changes.retirements.size() == kMostInRecap)
+      add_recap({.changes = std::exchange(changes, {})});
+  }
+  add_recap({.changes = changes});
+  std::ranges::for_each(history, add_recap);
+  for (const Amendment& each : amendments_)
+    add_recap({.view = each.view, .machines = each.machines, .amendment = each.payload});
   add({.heartbeat = detector_.summary(), .view = view()});
   news_.start_over(machine);
   while (news_.has_unsent(machine)) add({.news = next_news(machine)});
@@ -46,16 +63,25 @@ Welcome Gossip::welcome(MachineId machine) {
   return whole;
 }
 
-void Gossip::catch_up(MachineId from, const Datagram& datagram, Time now) {
-  const std::size_t machines_then = views_.members().size();
-  if (datagram.view && views_.receive(*datagram.view)) {
-    View entered = *datagram.view;
-    resize_all(machines_then, entered.removed, entered.crashed);
-    followed_view_ = entered.number;
-    follow_machine_changes(entered.changes, now);
-    record(entered, now);
+void Gossip::catch_up(const Recap& recap, Time now) {
+  if (!recap.amendment.empty()) return keep({recap.view, recap.machines, recap.amendment});
+  for (const Admission& admission : recap.changes.admissions) {
+    owner_.add_machine(admission);
+    grow(now);
   }
+  for (const MachineId machine : recap.changes.joins) directory_.note_joined(machine);
+  for (const MachineId machine : recap.changes.retirements) directory_.note_retired(machine);
+  directory_.skip_to(WorldId{recap.worlds}, recap.ranks);
+  owner_.entered(recap.changes);
+}
+
+void Gossip::catch_up(MachineId from, const Datagram& datagram, Time now) {
   if (datagram.view && datagram.heartbeat) {
+    MachineSet joined(directory_.machines());
+    for (MachineId id = 0; id < joined.size(); ++id) joined[id] = directory_.has_joined(id);
+    views_.start_from(*datagram.view, joined);
+    followed_view_ = views_.view();
+    amendments_made_ = views_.amendments();
     detector_.start_from(*datagram.heartbeat, now);
     learn_crashes(datagram.view->crashed, now);
     follow_removals(now);

@@ -76,6 +76,8 @@ bool Gossip::is_passing(const NewsItem& item) const {
 
 void Gossip::join_round(Time now) {
   news_.count_round([this](const NewsItem& item) { return is_passing(item); });
+  for (Amendment& each : amendments_) ++each.rounds;
+  std::erase_if(amendments_, [](const Amendment& each) { return each.rounds >= kRoundsToSpread; });
   count_calm_round(now);
   rounds_.join(roster_.final());
 }

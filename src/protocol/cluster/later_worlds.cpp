@@ -8,15 +8,31 @@
 namespace tidelock::protocol::cluster {
 
 LaterWorlds::LaterWorlds(Directory& directory, MachineId self, Gossip& gossip, ExitJudge& first,
-                         Membership::Host& host, std::deque<std::function<void()>>& calls)
+                         Chronicle& chronicle, Membership::Host& host,
+                         std::deque<std::function<void()>>& calls)
     : directory_(directory),
       self_(self),
       gossip_(gossip),
       roster_(gossip.roster()),
       first_(first),
+      chronicle_(chronicle),
       host_(host),
       calls_(calls),
       slots_(directory) {}
+
+std::vector<WorldId> LaterWorlds::running() const {
+  std::vector<WorldId> ids;
+  ids.reserve(running_.size());
+  for (const auto& [id, world] : running_) ids.push_back(id);
+  return ids;
+}
+
+// A team's attempts start in order, and its latest stays in the chronicle.
+bool LaterWorlds::has_had_world(std::uint64_t token) const {
+  const auto next = tokens_.lower_bound(token);
+  if (next == tokens_.end()) return false;
+  return directory_.start().has_teams() ? next->first >> 32 == token >> 32 : next->first == token;
+}
 
 bool LaterWorlds::is_free(Place place) const {
   return !is_parted(roster_.state(place.machine)) && slots_.is_free(place);
@@ -83,7 +99,7 @@ bool LaterWorlds::may_ask() const {
 
 void LaterWorlds::ask_for(const WorldStart& start) {
   if (gossip_.wishes().has_start(start.token)) return;
-  if (tokens_.contains(start.token) || !may_ask() || !can_start(start)) return refuse(start.token);
+  if (has_had_world(start.token) || !may_ask() || !can_start(start)) return refuse(start.token);
   gossip_.wishes().starts.push_back(start);
   wishes_changed_ = true;
 }
@@ -98,8 +114,7 @@ void LaterWorlds::request(const WorldRequest& request, Time now) {
   std::uint64_t slots = 0;
   for_each_machine(~roster_.final(), [&](MachineId id) { slots += directory_.machine(id).slots; });
   const WorldStart& start = request.start;
-  if (start.size == 0 || start.size >= slots || tokens_.contains(start.token) ||
-      host_.is_ensemble()) {
+  if (start.size == 0 || start.size >= slots || has_had_world(start.token) || host_.is_ensemble()) {
     return refuse(start.token);
   }
   requests_.push_back({request, now + timing::kSlotWait});
@@ -132,7 +147,7 @@ void LaterWorlds::serve_requests(Time now) {
   std::vector<Room> free = rooms(roster_.live());
   std::erase_if(requests_, [&](const Request& request) {
     const std::uint64_t token = request.start.token;
-    if (tokens_.contains(token)) return true;
+    if (has_had_world(token)) return true;
     if (gossip_.wishes().has_start(token)) return false;
     for (MachineId id = 0; id < free.size(); ++id) free[id].has_group = request.group.contains(id);
     WorldStart start = request.start;
@@ -184,7 +199,7 @@ void LaterWorlds::abort(WorldId id, const Verdict& verdict, Time now) {
   World* world = change(id);
   if (world == nullptr || world->abort) return;
   const Verdict cause = world->watch.judge.first_cause(verdict, roster_.final(), roster_.crashed());
-  if (directory_.world(id).order) {
+  if (directory_.world(id).order != nullptr) {
     job_abort_ = cause;
   } else {
     note_abort(*world, cause, now);
@@ -203,16 +218,16 @@ void LaterWorlds::note_abort(World& world, const Verdict& verdict, Time now) {
 
 // Every machine must come to the same directory. So nothing here may depend on what only some know,
 // such as whether a slot is free. Whoever asked for the world has checked that, in the last view.
-void LaterWorlds::enter(const View& view) {
+void LaterWorlds::enter(const WorldChanges& changes) {
   std::set<Place> taken;
-  for (const WorldStart& each : view.changes.starts) start(each, taken);
-  for (const WorldEnd& each : view.changes.ends) end(each);
-  if (!view.changes.ends.empty()) gossip_.forget_news();
+  for (const WorldStart& each : changes.starts) start(each, taken);
+  for (const WorldEnd& each : changes.ends) end(each);
+  if (!changes.ends.empty()) gossip_.forget_news();
   review_wishes();
 }
 
 void LaterWorlds::start(const WorldStart& start, std::set<Place>& taken) {
-  if (tokens_.contains(start.token) || !directory_.can_add(start)) return;
+  if (has_had_world(start.token) || !directory_.can_add(start)) return;
   WorldStart granted = start;
   granted.slots.clear();
   Rank size = 0;
@@ -247,15 +262,19 @@ void LaterWorlds::end(const WorldEnd& end) {
   directory_.end_world(end.world);
   const WorldEntry& entry = directory_.world(end.world);
   for (Rank rank = entry.first; rank < entry.end; ++rank) slots_.take_from(rank);
-  if (entry.order && end.status != 0) {
+  if (entry.order != nullptr && end.status != 0) {
     first_.count_lost_machines(ended.mapped().watch.judge, roster_.final());
   }
   Verdict& kept = end.is_loss ? first_loss_ : first_flaw_;
-  if (entry.order && kept.status == 0) kept = {end.status, end.reason};
+  if (entry.order != nullptr && kept.status == 0) kept = {end.status, end.reason};
   if (teams_left_ > 0 && end.attempt && end.attempt->cause == AttemptCause::kNone) --teams_left_;
   if (end.attempt)
     calls_.emplace_back([this, end] { host_.attempt_ended(end.world, *end.attempt); });
   calls_.emplace_back([this, end] { host_.world_ended(end.world, {end.status, end.reason}); });
+  for (const WorldId old : chronicle_.ended(end)) {
+    tokens_.erase(directory_.world(old).token);
+    calls_.emplace_back([this, old] { host_.world_superseded(old); });
+  }
 }
 
 // A wish may be part of a ballot until the view ends, so only then can it be refused for certain.
@@ -263,7 +282,7 @@ void LaterWorlds::review_wishes() {
   WorldChanges& wishes = gossip_.wishes();
   const std::size_t settled = std::erase_if(wishes.starts, [this](const WorldStart& start) {
     const auto is_its = [&](const Request& each) { return each.start.token == start.token; };
-    if (tokens_.contains(start.token) || std::ranges::any_of(requests_, is_its)) return true;
+    if (has_had_world(start.token) || std::ranges::any_of(requests_, is_its)) return true;
     if (can_start(start)) return false;
     refuse(start.token);
     return true;
@@ -325,7 +344,7 @@ void LaterWorlds::tick(Time now) {
     if (world.abort || world.watch.all_finalized()) continue;
     if (world.ticks_to_report && --*world.ticks_to_report == 0) change(id)->must_report = true;
     if (world.attempt.has(AttemptProgress::kWarned)) continue;  // the survivors may be saving
-    if (directory_.world(id).order) world.watch.judge.inherit(first_.progress());
+    if (directory_.world(id).order != nullptr) world.watch.judge.inherit(first_.progress());
     const std::optional<Verdict> loss = world.watch.overdue_loss(gossip_, now);
     world.overdue_since = loss ? std::optional(world.overdue_since.value_or(now)) : std::nullopt;
     if (loss && now - *world.overdue_since >= timing::kHandlerGrace) abort(id, *loss, now);
@@ -356,7 +375,7 @@ Verdict LaterWorlds::verdict_on(const World& world) const {
 
 void LaterWorlds::follow(WorldId id, World& world, Time now) {
   ExitJudge& judge = world.watch.judge;
-  const bool is_ordered = directory_.world(id).order.has_value();
+  const bool is_ordered = directory_.world(id).order != nullptr;
   if (is_ordered) {
     judge.inherit(first_.progress());
     first_.adopt(judge.progress());

@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/cluster/chronicle.hpp"
 #include "protocol/cluster/slot_choice.hpp"
 #include "protocol/cluster/slots.hpp"
 #include "protocol/cluster/world_watch.hpp"
@@ -19,8 +20,10 @@ class LaterWorlds {
  public:
   // The host is not called at once. Each call is added to `calls`.
   LaterWorlds(Directory& directory, MachineId self, Gossip& gossip, ExitJudge& first,
-              Membership::Host& host, std::deque<std::function<void()>>& calls);
+              Chronicle& chronicle, Membership::Host& host,
+              std::deque<std::function<void()>>& calls);
 
+  std::vector<WorldId> running() const;
   bool is_free(Place place) const;
   bool has_window_handler() const;
   bool has_ranks_running_here() const;
@@ -52,7 +55,7 @@ class LaterWorlds {
   void abort(WorldId id, const Verdict& verdict, Time now);
 
   // From the gossip.
-  void enter(const View& view);
+  void enter(const WorldChanges& changes);
   void grow(std::size_t machines);
   void machine_changed();
   void rank_failed(const RankEnd& end);  // of any world
@@ -89,6 +92,7 @@ class LaterWorlds {
 
   // Null if it has ended, or is the first. Otherwise advance() will look at it.
   World* change(WorldId id);
+  bool has_had_world(std::uint64_t token) const;
   bool can_start(const WorldStart& start) const;
   bool may_ask() const;
   void start(const WorldStart& start, std::set<Place>& taken);
@@ -116,13 +120,14 @@ class LaterWorlds {
   Gossip& gossip_;
   const Roster& roster_;
   ExitJudge& first_;
+  Chronicle& chronicle_;
   Membership::Host& host_;
   std::deque<std::function<void()>>& calls_;
 
   Slots slots_;
   std::set<MachineId> closed_;
-  std::map<std::uint64_t, WorldId> tokens_{{0, kFirstWorld}};  // that have had their world
-  std::set<std::uint64_t> called_off_;                         // and have not
+  std::map<std::uint64_t, WorldId> tokens_{{0, kFirstWorld}};  // of the worlds in the chronicle
+  std::set<std::uint64_t> called_off_;                         // that have had none
   std::vector<Request> requests_;
   bool requests_due_ = false;
   std::optional<Verdict> job_abort_;

@@ -18,13 +18,14 @@ struct Membership::Parts {
                 .machine_changed = [this](MachineId m, MachineState s) { machine_changed(m, s); },
                 .health_changed = [this](MachineId machine) { health_changed(machine); },
                 .heard = [this](const NewsItem& item) { heard(item); },
-                .entered = [this](const View& view) { entered(view); },
+                .entered = [this](const WorldChanges& changes) { entered(changes); },
+                .amended = [this](Bytes bytes, std::size_t before) { amended(bytes, before); },
                 .add_machine = [this](const Admission& admission) { add_machine(admission); },
                 .write_off_failures =
                     [this] { calls.emplace_back([this] { host.write_off_failures(); }); },
                 .progress = first.judge.progress()},
                now),
-        later(directory, self, gossip, first.judge, host, calls),
+        later(directory, self, gossip, first.judge, chronicle, host, calls),
         termination(self, first, later, gossip) {}
 
   void machine_changed(MachineId machine, MachineState state) {
@@ -33,24 +34,25 @@ struct Membership::Parts {
     termination.machine_changed(machine);
   }
 
-  void entered(const View& view) {
-    if (!view.changes.empty()) {
-      calls.emplace_back([this, bytes = encode({.view = view}), machines = view.crashed.size()] {
-        host.amendment_made(bytes, machines);
-      });
-      termination.later_worlds_changed();
-    }
-    for (const MachineId machine : view.changes.joins) {
+  void amended(Bytes amendment, std::size_t machines) {
+    calls.emplace_back([this, bytes = std::vector(amendment.begin(), amendment.end()), machines] {
+      host.amendment_made(bytes, machines);
+    });
+  }
+
+  void entered(const WorldChanges& changes) {
+    if (!changes.empty()) termination.later_worlds_changed();
+    for (const MachineId machine : changes.joins) {
       if (machine >= directory.machines() || !directory.has_joined(machine)) continue;
       calls.emplace_back([=, this] { host.machine_joined(machine); });
     }
-    for (const mirror::Placement& decided : view.changes.placements) {
+    for (const mirror::Placement& decided : changes.placements) {
       std::erase_if(gossip.wishes().placements, [&](const mirror::Placement& wish) {
         return wish.name == decided.name && wish.version <= decided.version;
       });
-      calls.emplace_back([=, this] { host.placed(decided); });
+      if (chronicle.placed(decided)) calls.emplace_back([=, this] { host.placed(decided); });
     }
-    later.enter(view);
+    later.enter(changes);
   }
 
   void add_machine(const Admission& admission) {
@@ -165,6 +167,7 @@ struct Membership::Parts {
   std::deque<std::function<void()>> calls;  // to the host
   WorldWatch first;
   Gossip gossip;
+  Chronicle chronicle{directory};
   LaterWorlds later;
   Termination termination;
 
@@ -295,6 +298,8 @@ std::optional<std::vector<MachineOffer>> Membership::offers_if_leading() const {
 bool Membership::is_running() const { return parts_->termination.is_running(); }
 
 std::size_t Membership::news_kept() const { return parts_->gossip.news_kept(); }
+
+std::size_t Membership::amendments_kept() const { return parts_->gossip.amendments_kept(); }
 
 std::vector<wire::RankNews> Membership::news_on(std::uint64_t topic) const {
   return parts_->gossip.news_on(topic);
@@ -474,10 +479,17 @@ bool Membership::may_be_over() const {
   return !is_running() || parts_->first.judge.progress().ended[parts_->self];
 }
 
-Welcome Membership::welcome(MachineId machine) { return parts_->gossip.welcome(machine); }
+std::optional<Welcome> Membership::welcome(MachineId machine) {
+  if (parts_->gossip.is_expelled()) return std::nullopt;
+  return parts_->gossip.welcome(machine, parts_->chronicle.recaps(parts_->later.running()));
+}
 
 void Membership::catch_up(const Welcome& welcome, Time now) {
   for (const std::vector<std::byte>& bytes : welcome.parts) {
+    if (const std::optional<Recap> recap = decode_recap(bytes)) {
+      parts_->gossip.catch_up(*recap, now);
+      continue;
+    }
     const Datagram part = decode(bytes, parts_->directory).value();
     parts_->gossip.catch_up(welcome.from, part, now);
     if (part.progress) parts_->termination.receive(welcome.from, part, now);

@@ -88,7 +88,8 @@ struct EarlierNews {
   std::vector<wire::RankNews> ranks;
 };
 
-// All that the job has decided and heard, for a machine that has just been added to it.
+// What still matters of all that the job has decided and heard, for a machine that has just been
+// added to it.
 struct Welcome {
   MachineId from = 0;
   std::vector<std::vector<std::byte>> parts;
@@ -129,12 +130,16 @@ class Membership {
 
     // Comes before the directory counts the world's ranks. It may not call back.
     virtual void make_room_for_world(WorldId /*world*/) {}
-    // Every machine is told of the same worlds and verdicts, in the same order. The world is in the
-    // directory already. `missed` is empty unless it has ranks here.
+    // Every machine is told of the same worlds and verdicts, in the same order, but a new one not
+    // of those that are superseded. The world is in the directory already. `missed` is empty unless
+    // it has ranks here.
     virtual void world_added(WorldId /*world*/, const EarlierNews& /*missed*/) {}
     virtual void world_ended(WorldId /*world*/, const Verdict& /*verdict*/) {}
-    // Comes before those two, for their view. Links must carry it ahead of whatever names them.
-    // `machines` is how many there were before it.
+    // Its ranks no longer matter. The host is to erase it from the directory, once it has acted on
+    // every earlier call and holds nothing of them.
+    virtual void world_superseded(WorldId /*world*/) {}
+    // Comes before world_added() and world_ended(), for their view. Links must carry it ahead of
+    // whatever names them. `machines` is how many there were before it.
     virtual void amendment_made(Bytes /*amendment*/, std::size_t /*machines*/) {}
     // Answers start_world() and request_world().
     virtual void world_refused(std::uint64_t /*token*/) {}
@@ -142,7 +147,8 @@ class Membership {
     virtual void dismiss_world(WorldId /*world*/) {}
     // One of this machine's ranks is to be killed. It may have ended already.
     virtual void rank_evicted(Rank /*rank*/) {}
-    // Every machine is told of the same ones, in the same order, after amendment_made().
+    // Every machine is told of the same ones, in the same order, after amendment_made(). A new one
+    // is not told of all earlier ones: see cluster::Chronicle.
     virtual void placed(const mirror::Placement& /*placement*/) {}
 
     // Or has teams. Every later world is then an attempt. An ensemble does not end by itself.
@@ -152,7 +158,8 @@ class Membership {
 
     // Comes before the directory has that many. It may not call back.
     virtual void make_room_for_machines(std::size_t /*total*/) {}
-    // Every machine is told of each. `token` is the one that admit() was given somewhere.
+    // Every machine is told of each. `token` is the one that admit() was given somewhere, or zero
+    // in a welcome.
     virtual void machine_added(MachineId /*machine*/, std::uint64_t /*token*/) {}
     virtual void machine_joined(MachineId /*machine*/) {}
     // So are all before it: see cluster/establishing.cpp.
@@ -201,6 +208,7 @@ class Membership {
   std::vector<MachineOffer> offers() const;
   std::optional<std::vector<MachineOffer>> offers_if_leading() const;
   std::size_t news_kept() const;
+  std::size_t amendments_kept() const;
   std::vector<wire::RankNews> news_on(std::uint64_t topic) const;
   // No heartbeat has lately brought word of that machine, so news may not reach it.
   bool lacks_gossip(MachineId machine, Time now) const;
@@ -261,7 +269,7 @@ class Membership {
   void request_world(const WorldRequest& request, Time now);
   // Ends the token's world, now or when it starts, with a status of 0.
   void call_off_world(std::uint64_t token, Time now);
-  // Before any other call. The teams' first attempts need no agreement.
+  // Before any other call, unless this machine joins. The teams' first attempts need no agreement.
   void start_teams(Time now);
   // Closes the slots, and lets the job end although not all teams are done.
   void stop_teams(Time now);
@@ -275,8 +283,9 @@ class Membership {
   // crash_confirmed().
   void admit(std::uint64_t token, const MachineEntry& entry, Time now);
   // Only for the machine that asked. From then on, a close of one of its connections may count as
-  // its crash only where the new machine is known: see Views::is_quorum.
-  Welcome welcome(MachineId machine);
+  // its crash only where the new machine is known: see Views::is_quorum. There is none once this
+  // machine is out, for it may then know of views whose changes it has not made.
+  std::optional<Welcome> welcome(MachineId machine);
   // For the new machine: this before any other call, and the next once others can see it crash.
   void catch_up(const Welcome& welcome, Time now);
   void ask_to_join(Time now);

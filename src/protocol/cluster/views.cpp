@@ -19,6 +19,15 @@ Views::Views(std::size_t machines, MachineId self)
       members_(~MachineSet(machines)),
       electorate_(members_) {}
 
+void Views::start_from(const View& view, const MachineSet& joined) {
+  view_ = view.number;
+  members_ = ~view.removed;
+  electorate_ = members_ & joined;
+  amendments_ = view.amendments;
+  changes_ = view.changes;
+  patience_ = std::max(patience_, patience_among(members_.count()));
+}
+
 // A majority of the members that have not crashed is not enough: the crashed ones may have formed
 // a majority with a machine that is now silent. Two smaller quorums are safe.
 // - Exactly half, if some member had crashed before the ballot began. Two such halves cannot be

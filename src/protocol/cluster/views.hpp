@@ -19,8 +19,11 @@ class Views {
     bool wants_view = false;  // for its wishes
   };
 
-  // `machines` are those that the job started with. A later one first receives the amendments.
+  // `machines` are those that the job started with. A later one first calls start_from().
   Views(std::size_t machines, MachineId self);
+
+  // `joined` are the machines that have had a vote.
+  void start_from(const View& view, const MachineSet& joined);
 
   // The caller must have stopped listening to the machines in ballot.crashed. These return whether
   // this machine has cast a vote or entered a view, which is worth passing on at once.

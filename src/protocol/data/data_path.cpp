@@ -31,6 +31,13 @@ void DataPath::add_ranks(std::size_t total) {
   ends_.add_ranks(total);  // last, since records may then name them
 }
 
+void DataPath::erase_ranks(const Erasure& erased) {
+  const std::lock_guard lock(growth_mutex_);
+  links_.erase_ranks(erased);
+  ranks_.erase_ranks(erased);
+  ends_.erase_ranks(erased);
+}
+
 void DataPath::add_machines(std::size_t total) {
   const std::lock_guard lock(growth_mutex_);
   context_.transport.add_machines(total);

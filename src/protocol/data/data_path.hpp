@@ -46,6 +46,7 @@ class DataPath {
 
   // Makes room for the directory's first `total` ranks.
   void add_ranks(std::size_t total);
+  void erase_ranks(const Erasure& erased);
   // The same for machines, before the directory has them.
   void add_machines(std::size_t total);
 

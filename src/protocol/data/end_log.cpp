@@ -96,8 +96,7 @@ WorldId EndLog::family_of(const End& end) const {
   const std::uint64_t rank = end.of == End::Of::kRank     ? end.subject
                              : end.of == End::Of::kWindow ? wire::maker_of(end.subject).value_or(0)
                                                           : 0;
-  return rank < fenced_.size() ? context_.directory.family_of(static_cast<Rank>(rank))
-                               : kFirstWorld;
+  return is_rank(rank) ? context_.directory.family_of(static_cast<Rank>(rank)) : kFirstWorld;
 }
 
 // Only the family's own windows needed these fences, and all have gone with their ranks.
@@ -115,16 +114,24 @@ std::size_t EndLog::kept() {
 
 void EndLog::add_ranks(std::size_t total) {
   const std::lock_guard lock(mutex_);
-  fenced_.grow_to(total, [&](Rank rank, std::atomic<bool>& fenced) {
-    fenced = fenced_machines_.contains(context_.directory.machine_of(rank));
+  may_act_.skip_to(context_.directory.skipped_to());
+  may_act_.grow_to(total, [&](Rank rank, std::atomic<bool>& may_act) {
+    may_act = !fenced_machines_.contains(context_.directory.machine_of(rank));
   });
+}
+
+void EndLog::erase_ranks(const Erasure& erased) {
+  const std::lock_guard lock(mutex_);
+  may_act_.erase(erased);
+  ended_ranks_.erase(erased);
+  dying_.erase(dying_.lower_bound(erased.first), dying_.lower_bound(erased.end));
 }
 
 void EndLog::fence_off_machine(MachineId machine) {
   const std::lock_guard lock(mutex_);  // so that no rank is added there meanwhile
   fenced_machines_.insert(machine);
-  for (Rank rank = 0; rank < fenced_.size(); ++rank) {
-    if (context_.directory.machine_of(rank) == machine) fenced_[rank] = true;
+  for (const Rank rank : context_.directory.ranks_between(0, static_cast<Rank>(may_act_.size()))) {
+    if (context_.directory.machine_of(rank) == machine) may_act_[rank] = false;
   }
 }
 

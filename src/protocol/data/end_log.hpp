@@ -16,7 +16,7 @@ namespace tidelock::protocol::data {
 class EndLog {
  public:
   explicit EndLog(const Context& context)
-      : context_(context), fenced_(0, context.directory.ranks()) {}
+      : context_(context), may_act_(0, context.directory.ranks()) {}
 
   bool knows(const wire::End& end);
   // Only once its fence is complete, because another thread that finds it here goes straight on.
@@ -49,12 +49,13 @@ class EndLog {
 
   // Takes in the directory's first `total` ranks.
   void add_ranks(std::size_t total);
+  void erase_ranks(const Erasure& erased);
   bool is_rank(std::uint64_t rank) const {
-    return rank < fenced_.size();
+    return rank < may_act_.size();
   }  // it may lag the directory
   // A rank that is fenced off opens no more epochs here.
-  bool is_fenced(Rank rank) const { return fenced_[rank].load(); }
-  void fence_off_rank(Rank rank) { fenced_[rank] = true; }
+  bool is_fenced(Rank rank) const { return !may_act_[rank].load(); }
+  void fence_off_rank(Rank rank) { may_act_[rank] = false; }
   void fence_off_machine(MachineId machine);  // also the ranks that are added there later
 
  private:
@@ -74,7 +75,7 @@ class EndLog {
   void append_rest(SharedLink& shared, Now now);
 
   const Context& context_;
-  Table<std::atomic<bool>> fenced_;  // by rank
+  SparseTable<std::atomic<bool>> may_act_;  // by rank: it is neither fenced off nor erased
   std::atomic<std::size_t> logged_ = 0;
   std::atomic<std::size_t> after_deaths_ = 0;  // the position behind those that were looked for
 

@@ -50,7 +50,7 @@ void Leases::depend_on(Turn& turn, Rank origin, Rank target) {
 
 Time Leases::stuck_for(Turn& turn, MachineId peer) {
   Time longest{};
-  if (peer == context_.self || !context_.is_live(peer)) return longest;
+  if (peer == context_.self || peer == kNowhere || !context_.is_live(peer)) return longest;
   links_.each_link(turn, peer, [&](Link& link) {
     if (const auto since = link.stuck_since())
       longest = std::max(longest, turn.now.running - *since);

@@ -50,6 +50,7 @@ std::uint32_t Links::index_of(SlotId local) const {
 }
 
 void Links::add_ranks(std::size_t total) {
+  index_of_.skip_to(context_.directory.skipped_to());
   index_of_.grow_to(total, [&](Rank rank, std::atomic<std::uint8_t>& link_index) {
     if (!context_.is_local(rank)) return;
     link_index = static_cast<std::uint8_t>(index_of(context_.directory.slot_of(rank)));

@@ -20,6 +20,7 @@ class Links {
 
   // Makes room for the directory's first `total` ranks. One thread at a time.
   void add_ranks(std::size_t total);
+  void erase_ranks(const Erasure& erased) { index_of_.erase(erased); }
   void add_machines(std::size_t total);
   std::uint32_t index_of(Rank origin) const {
     return index_of_[origin].load(std::memory_order_relaxed);
@@ -35,10 +36,15 @@ class Links {
   }
   LinkId from(Rank remote) const { return between(remote, remote); }
 
-  // Null if it was never used.
-  SharedLink* find(LinkId id) { return slot(id).load(std::memory_order_acquire); }
+  // Null if it was never used. These two are null as well for the link of an erased rank.
+  SharedLink* find(LinkId id) {
+    return id.peer != kNowhere ? slot(id).load(std::memory_order_acquire) : nullptr;
+  }
   // Null if it was never used, and the two machines have parted.
   SharedLink* open(LinkId id) {
+    if (id.peer == kNowhere) [[unlikely]] {
+      return nullptr;
+    }
     SharedLink* shared = find(id);
     note_use(id.peer);
     return shared != nullptr ? shared : make(id);
@@ -105,7 +111,7 @@ class Links {
   EndLog& ends_;
   const std::uint32_t most_per_peer_;
   const std::size_t own_per_peer_;
-  Table<std::atomic<std::uint8_t>> index_of_;  // by rank
+  SparseTable<std::atomic<std::uint8_t>> index_of_;  // by rank
   Table<std::atomic<SharedLink*>> table_;
   Table<std::atomic<std::uint32_t>> ticks_since_use_;  // by machine
   std::vector<MachineId> in_tick_;

@@ -64,9 +64,10 @@ wire::Reach LocalRank::reach_of(Rank other) {
   const Context& context = support.context;
   if (other >= context.directory.ranks()) return wire::Reach::kFailed;
   // A dead rank's engine answers for it, but only until its world has ended.
-  if (context.directory.world(context.directory.world_of(other)).has_ended)
+  const MachineId home = context.directory.machine_of(other);
+  if (context.directory.world(context.directory.world_of(other)).has_ended || home == kNowhere)
     return wire::Reach::kFailed;
-  const Context::Peer& peer = context.peers[context.directory.machine_of(other)];
+  const Context::Peer& peer = context.peers[home];
   if (is_final(peer.state)) return wire::Reach::kFailed;
   return peer.given_up ? wire::Reach::kUnreachable : wire::Reach::kLive;
 }

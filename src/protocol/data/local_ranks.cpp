@@ -26,11 +26,20 @@ void LocalRanks::follow_new_bytes(Turn& turn, Rank rank, ContextId window) {
 
 void LocalRanks::add_ranks(std::size_t total) {
   const std::lock_guard lock(service_mutex_);
+  by_rank_.skip_to(context_.directory.skipped_to());
   by_rank_.grow_to(total, [&](Rank rank, std::atomic<LocalRank*>& entry) {
     if (!context_.is_local(rank)) return;
     entry = &entries_.try_emplace(rank, support_, writers_, aliases_, rank).first->second;
     put_in_service(*entry);
   });
+}
+
+bool LocalRanks::has_entries(Rank first, Rank end) {
+  const std::lock_guard lock(service_mutex_);
+  const auto any_in = [&](const auto& all) {
+    return all.lower_bound(first) != all.lower_bound(end);
+  };
+  return any_in(entries_) || any_in(hidden_) || any_in(for_ended_);
 }
 
 void LocalRanks::put_in_service(LocalRank& rank) {
@@ -87,7 +96,7 @@ bool LocalRanks::hide_ended(Turn& turn) {
     if (for_ended_.empty()) {
       for_ended_.insert(entries_.extract(rank));
     } else {
-      by_rank_[rank] = &for_ended_.begin()->second;
+      by_rank_[rank] = nullptr;
       hidden_.insert(entries_.extract(rank));
     }
   }

@@ -14,7 +14,12 @@ class LocalRanks {
 
   // Takes in those of the directory's first `total` ranks that are here. One thread at a time.
   void add_ranks(std::size_t total);
-  LocalRank& at(Rank rank) { return *by_rank_[rank].load(std::memory_order_acquire); }
+  bool has_entries(Rank first, Rank end);
+  void erase_ranks(const Erasure& erased) { by_rank_.erase(erased); }  // that have none
+  LocalRank& at(Rank rank) {
+    LocalRank* own = by_rank_[rank].load(std::memory_order_acquire);
+    return own != nullptr ? *own : for_ended_.begin()->second;
+  }
   // Passes over ended ranks whose servers are idle, or whose families the directory has forgotten.
   // Their entries stay, since a record may still come for one.
   template <class Action>
@@ -66,7 +71,7 @@ class LocalRanks {
   Chores& chores_;
   intent::LocalWriters writers_;
   Aliases aliases_{[this] { call_round_of_aliases(); }};
-  Table<std::atomic<LocalRank*>> by_rank_;
+  SparseTable<std::atomic<LocalRank*>> by_rank_;
   bool has_ended_ = false;               // worlds whose ranks are yet to be hidden
   std::map<Rank, LocalRank> for_ended_;  // that one entry
   std::map<Rank, LocalRank> hidden_;

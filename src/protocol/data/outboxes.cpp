@@ -83,8 +83,9 @@ bool Outboxes::drain_locked(Turn& turn, LocalRank& sender, Reach reach,
 SharedLink* Outboxes::link_for(LocalRank& sender, const wire::Header& header) {
   const Rank to = header.destination;
   if (!ends_.is_rank(to) || !is_for_rank(header.kind) || context_.is_local(to)) return nullptr;
-  sender.touch(context_.directory.machine_of(to));
-  return links_.open(links_.between(sender.rank, to));
+  const LinkId id = links_.between(sender.rank, to);
+  if (id.peer != kNowhere) sender.touch(id.peer);
+  return links_.open(id);
 }
 
 // Sends the records that come in a row for one rank, up to a share. Returns the next.

@@ -25,7 +25,7 @@ struct Route {
 struct SharedLink {
   SharedLink(LinkId its_id, std::uint32_t link_generation, LeaseClock& clock, std::size_t machines,
              DatagramTerms terms)
-      : id(its_id), link(std::in_place, link_generation, clock, machines, terms) {}
+      : id(its_id), link(std::make_unique<Link>(link_generation, clock, machines, terms)) {}
 
   // The turn will send what the link has ready. It must hold `mutex`.
   void mark(Turn& turn) {
@@ -42,7 +42,7 @@ struct SharedLink {
   bool is_ignored = false;  // since an amendment that was refused
 
   alignas(wire::kCacheLine) Mutex mutex;
-  std::optional<Link> link;
+  std::unique_ptr<Link> link;                   // null once it is closed
   std::uint32_t reclaimed_link_generation = 0;  // the epochs of earlier ones have been reclaimed
   std::size_t log_sent = 0;                     // a position in the log of ends
   boost::container::flat_set<Rank> to_retry;    // whose servers wait for its next frame

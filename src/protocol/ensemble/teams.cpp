@@ -24,12 +24,12 @@ Scheduler::Scheduler(const Teams& teams, Host& host) : Scheduler(history_of(team
 // A team's history has only the attempts that still count against it, and its latest.
 void Scheduler::team_ended(AttemptId id, const AttemptResult& result) {
   Member& team = history_.members.at(id.member);
-  if (result.progressed) team.forgiven = id.number - 1;
+  if (result.forgives_earlier()) team.forgiven = id.number - 1;
   if (result.cause == AttemptCause::kMachine) team.forgiven = id.number;
   note(id.member, {.number = id.number,
                    .ending = ending_for(result.cause),
                    .reason = result.reason,
-                   .excused = result.cause >= AttemptCause::kSlow});
+                   .excused = result.is_excused()});
   std::erase_if(team.attempts, [&](const Attempt& each) {
     return each.number < id.number && (each.number <= team.forgiven || each.excused);
   });

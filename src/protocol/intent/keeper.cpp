@@ -15,7 +15,6 @@ using News = wire::IntentNews::Of;
 using Step = wire::IntentRecord::Step;
 
 Keeper::Keeper(Member self, Slot& slot) : self_(std::move(self)), slot_(&slot) {
-  if (LocalWriters* writers = self_.host.local_writers()) writers->add_member(self_.window);
   count_as_writer(held_);
   slot_->is_disputed = false;
   publish();
@@ -304,7 +303,6 @@ void Keeper::tell_rank(News of, std::uint32_t number) {
 
 void Keeper::leave() {
   count_as_writer(Intent::kNone);
-  if (LocalWriters* writers = self_.host.local_writers()) writers->remove_member(self_.window);
   if (self_.ranks.empty()) return;
   if (arbiter_ && arbiter_->is_busy()) {
     ++self_.term;

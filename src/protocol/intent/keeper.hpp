@@ -54,6 +54,7 @@ class Keeper {
   void tell_rank(wire::IntentNews::Of of, std::uint32_t number = 0);
 
   Member self_;
+  LocalWriters::Member among_writers_{self_.host.local_writers(), self_.window};
   wire::IntentSlot* slot_;
   wire::IntentSlot spare_slot_{};
   wire::Condition condition_ = wire::Condition::kRunning;

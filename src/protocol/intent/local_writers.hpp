@@ -13,14 +13,25 @@ namespace tidelock::protocol::intent {
 // Any thread may use it. Times are on the lease clock.
 class LocalWriters {
  public:
-  void add_member(ContextId window) {
-    const std::lock_guard lock(mutex_);
-    ++windows_[window].members;
-  }
-  void remove_member(ContextId window) {
-    const std::lock_guard lock(mutex_);
-    if (--windows_[window].members == 0) windows_.erase(window);
-  }
+  // Keeps a window's entry, if there are any writers to count. A rank that dies withdraws nothing.
+  class Member {
+   public:
+    Member(LocalWriters* all, ContextId window) : all_(all), window_(window) {
+      if (all_ == nullptr) return;
+      const std::lock_guard lock(all_->mutex_);
+      ++all_->windows_[window_].members;
+    }
+    Member(const Member&) = delete;
+    ~Member() {
+      if (all_ == nullptr) return;
+      const std::lock_guard lock(all_->mutex_);
+      if (--all_->windows_[window_].members == 0) all_->windows_.erase(window_);
+    }
+
+   private:
+    LocalWriters* all_;
+    ContextId window_;
+  };
 
   void add_writer(ContextId window) {
     const std::lock_guard lock(mutex_);

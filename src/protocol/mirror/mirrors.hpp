@@ -57,7 +57,7 @@ class Mirrors final : Post {
   };
 
   struct Window {
-    bool is_held() const { return placement.fate <= Placement::Fate::kRead; }
+    bool is_held() const { return placement.is_held(); }
     bool is_held_by(MachineId id) const { return std::ranges::count(placement.holders, id) > 0; }
 
     Id id = 0;

@@ -23,7 +23,7 @@ void Mirrors::health_changed(MachineId machine, const MachineHealth& health) {
 // What counts must not depend on anything that only some machines know.
 void Mirrors::placed(const Placement& placement) {
   Window* window = find(placement.name);
-  if (placement.version != (window != nullptr ? window->placement.version : 0) + 1) return;
+  if (window != nullptr && placement.version <= window->placement.version) return;
   if (window == nullptr || window->placement.fate == Fate::kDropped) {
     const auto id = static_cast<Id>(windows_.size());
     window = &windows_.emplace_back(Window{id});

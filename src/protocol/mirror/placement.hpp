@@ -21,6 +21,7 @@ struct Placement {
   };
 
   bool operator==(const Placement&) const = default;
+  bool is_held() const { return fate <= Fate::kRead; }
 
   std::string name;
   Version version = 0;  // it counts only if this follows that of the name's last placement
