@@ -98,6 +98,16 @@ def test_no_order_to_drain_leaves_with_a_machine_that_retires(mpi, tool, go):
     job.wait()
 
 
+def test_status_does_not_ask_a_retired_machine_that_waits_for_a_paused_one(mpi, tool, go):
+    options = ["--spare-machines", 6, "--expel-after", 600]
+    job = mpi.start(SUBJECT, "wait", go, ranks=1, machines=7, options=options)
+    ready(job, 1)
+    tool("fault", "pause", "--machine", 6, "--for", 600)
+    for number in (1, 2):
+        tool("drain", number)
+        eventually(lambda: states(tool)[number][1] == "retired")
+
+
 def test_several_machines_join_one_at_once_and_end_with_it(mpi, tool, go):
     job = mpi.start(SUBJECT, "wait", go, ranks=2)
     ready(job, 2)

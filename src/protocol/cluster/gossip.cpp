@@ -123,7 +123,7 @@ void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time 
   if (!detector_.link_works(from, now) && !detector_.is_any_path_full()) return;
   if (heartbeat.view < views_.view()) send_views_after(heartbeat.view, from);
   news_.compare(from, heartbeat);
-  retirement_.shared_news = heartbeat.news_digest;
+  retirement_.shared_news = news_.sent_to(from);
   send_news(from);
 }
 

@@ -68,7 +68,7 @@ class Gossip {
   std::size_t news_kept() const { return news_.kept(); }
   // As in Rounds.
   bool take_turn_in_round(Time now) {
-    const bool wants_one = wants_calm_rounds() || retirement_.has_other_news;
+    const bool wants_one = wants_calm_rounds();
     return !is_expelled() && rounds_.take_turn(news_.logged(), now, wants_one);
   }
   void join_round(Time now);
@@ -174,8 +174,8 @@ class Gossip {
 
   struct Retirement {
     bool was_wished = false;
-    bool has_other_news = false;  // the rounds may have stopped when only some had dropped an item
-    std::uint64_t shared_news = 0;  // the digest in the latest heartbeat that came
+    std::uint32_t shared_news = 0;  // of its log, that the sender of the latest heartbeat had
+    MachineId last_asked = 0;
     std::set<MachineId> aware;
     Time announce_at = Time::min();
   };

@@ -54,6 +54,7 @@ class News {
   void compare(MachineId from, const Heartbeat& heartbeat);
 
   void start_over(MachineId to) { peers_[to].sent = 0; }
+  std::uint32_t sent_to(MachineId peer) const { return peers_[peer].sent; }
   bool has_unsent(MachineId to) const { return peers_[to].sent < logged_; }
   NewsBatch next_batch(MachineId to);
 

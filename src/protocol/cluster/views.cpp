@@ -43,6 +43,11 @@ bool Views::is_quorum(const MachineSet& voters, const MachineSet& crashed) const
          (members_ - crashed).is_subset_of(voters);
 }
 
+bool Views::can_do_without(const MachineSet& leaving, const MachineSet& live) const {
+  const MachineSet rest = electorate_ - leaving;
+  return 2 * (rest & live).count() > rest.count();
+}
+
 bool Views::receive(const ViewProposal& ballot, const MachineSet& suspects, Time now) {
   if (ballot.view != view_) return false;
   const auto stage = [](const ViewProposal& b) { return std::pair(b.number, b.accepting); };
@@ -81,6 +86,7 @@ bool Views::tick(const Opinion& opinion, Time now) {
              (opinion.overdue.none() || now - opinion.deference < rest_until_)) {
     return false;
   }
+  live_ = opinion.live;
   begun_ = std::min(begun_ + 1, kMostBackOff);
   const std::uint64_t round = ballot_ ? (ballot_->number >> 32) + 1 : 1;
   vote({.view = view_,
@@ -138,7 +144,7 @@ bool Views::advance(Time now) {
   return true;
 }
 
-// A machine stays if the same view gives it ranks, or if it has the last vote.
+// A machine stays if the same view gives it ranks, or if the others need its vote.
 void Views::settle_value(ViewProposal& ballot) const {
   ballot.value |= ballot.crashed;
   for (const MachineId machine : std::exchange(ballot.changes.retirements, {})) {
@@ -146,7 +152,7 @@ void Views::settle_value(ViewProposal& ballot) const {
       return std::ranges::count(start.slots, machine, &SlotRun::machine) > 0;
     };
     if (machine >= members_.size() || ballot.value[machine] ||
-        (electorate_ - ballot.value).count() <= 1 ||
+        !can_do_without(MachineSet(ballot.value).set(machine), live_) ||
         std::ranges::any_of(ballot.changes.starts, needs_it)) {
       continue;
     }

@@ -35,6 +35,8 @@ class Views {
     return static_cast<MachineId>(ballot.number);
   }
   bool is_quorum(const MachineSet& voters, const MachineSet& crashed) const;
+  // Whether the live ones among the others would be a majority.
+  bool can_do_without(const MachineSet& leaving, const MachineSet& live) const;
   Time patience() const { return patience_; }
   std::uint32_t view() const { return view_; }
   const MachineSet& members() const { return members_; }
@@ -61,6 +63,7 @@ class Views {
   std::uint32_t amendments_ = 0;
   WorldChanges changes_;
   std::optional<ViewProposal> ballot_;  // the highest seen, for which this machine has voted
+  MachineSet live_;                     // when this machine last began one
   Time voted_at_{};
   int begun_ = 0;  // ballots, by this machine in this view
   std::uint64_t accepted_ = 0;
