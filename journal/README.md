@@ -110,6 +110,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [deciding-a-drop](deciding-a-drop.md) | Deciding a drop before the folder is touched |
 | [making-a-list-again](making-a-list-again.md) | Making a lost list again |
 | [proving-a-shared-folder](proving-a-shared-folder.md) | Proving that every host sees the present folder |
+| [silent-list-keepers](silent-list-keepers.md) | Setting a silent machine aside, and why lists did not become shards |
 | [recorders](recorders.md) | Recorders: what outlasts a checkpoint's list |
 
 ## The MPI library

@@ -154,4 +154,17 @@ void Directory::skip_to(WorldId world, Rank rank) {
   skipped_to_ = rank;
 }
 
+std::optional<MachineId> Directory::absentee() const {
+  const std::uint32_t count = seat_changes();
+  if (count == 0 || seat_changes_[count - 1].is_return) return std::nullopt;
+  return seat_changes_[count - 1].machine;
+}
+
+void Directory::change_seat(MachineId id, std::size_t machines) {
+  const bool is_return = absentee() == id;
+  const std::uint32_t before = seat_changes() == 0 ? 0 : seat_changes_[seat_changes() - 1].returns;
+  seat_changes_.push_back(
+      {id, static_cast<std::uint32_t>(machines), before + (is_return ? 1 : 0), is_return});
+}
+
 }  // namespace tidelock

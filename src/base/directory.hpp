@@ -81,6 +81,15 @@ struct WorldEntry {
   std::atomic<std::uint32_t> running_in_family = 0;  // worlds; kept in the entry of the oldest
 };
 
+// Each machine has a seat in the lines by which checkpoints find their registrars. One that is
+// silent may be set aside, and so lose its seat for good. It gets a new one when it returns.
+struct SeatChange {
+  MachineId machine = 0;
+  std::uint32_t machines = 0;  // that the job had had by then
+  std::uint32_t returns = 0;   // likewise, with this one
+  bool is_return = false;
+};
+
 class Directory {
  public:
   // Begins with the machines and the first world of `start`, which must outlive this.
@@ -93,6 +102,11 @@ class Directory {
   // A machine that was added has no vote, and gets no rank or checkpoint, until it has joined.
   bool has_joined(MachineId id) const { return stages_[id] != Stage::kAdded; }
   bool has_retired(MachineId id) const { return stages_[id] == Stage::kRetired; }
+
+  std::uint32_t seat_changes() const { return static_cast<std::uint32_t>(seat_changes_.size()); }
+  const SeatChange& seat_change(std::uint32_t index) const { return seat_changes_[index]; }
+  // The machine that was set aside last, unless it has returned. It may have failed since.
+  std::optional<MachineId> absentee() const;
 
   std::size_t ranks() const { return published_.load(std::memory_order_acquire); }
   // With those of a world for which room is being made.
@@ -136,6 +150,8 @@ class Directory {
   void add_machine(const MachineEntry& entry);
   void note_joined(MachineId id) { stages_[id] = Stage::kJoined; }
   void note_retired(MachineId id) { stages_[id] = Stage::kRetired; }
+  // The absentee returns, and any other is set aside.
+  void change_seat(MachineId id, std::size_t machines);
 
  private:
   enum class Stage : std::uint8_t { kAdded, kJoined, kRetired };
@@ -151,6 +167,7 @@ class Directory {
   const Job& start_;
   Table<MachineEntry> machines_;
   Table<std::atomic<Stage>> stages_;
+  Table<SeatChange> seat_changes_;
   SparseTable<RankEntry> ranks_;
   SparseTable<WorldEntry> worlds_;
   std::deque<WorldOrder> orders_;

@@ -83,6 +83,8 @@ class Machine : Membership::Host,
     virtual void machine_added(MachineId /*machine*/, std::uint64_t /*token*/) {}
     virtual void machine_joined(MachineId /*machine*/) {}
     virtual void machine_established(MachineId /*machine*/) {}
+    // While that other machine is aside, no connection may prove this one's crash to it.
+    virtual void seat_changed(const SeatChange& /*change*/) {}
     virtual void admission_refused(std::uint64_t /*token*/, const std::string& /*why*/) {}
 
    protected:
@@ -315,8 +317,10 @@ class Machine : Membership::Host,
   void make_room_for_machines(std::size_t total) override;
   void machine_added(MachineId machine, std::uint64_t token) override;
   void machine_joined(MachineId machine) override;
-  void machine_established(MachineId machine) override;
-  void write_off_failures() override;
+  void machine_established(MachineId machine, std::uint32_t returns) override;
+  void write_off_failures(std::uint32_t seat_changes) override;
+  void seat_changed(std::uint32_t index) override;
+  void lists_questioned(std::uint32_t turnover) override;
   void admission_refused(std::uint64_t token, const std::string& why) override;
   // new_ranks.cpp
   bool take_request(const wire::Record& record);

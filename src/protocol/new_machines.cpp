@@ -47,15 +47,29 @@ void Machine::machine_joined(MachineId machine) {
   });
 }
 
-void Machine::machine_established(MachineId machine) {
+void Machine::machine_established(MachineId machine, std::uint32_t returns) {
   post([=, this] {
-    stores_.set_established(machine);
+    stores_.set_established(machine + 1 + returns);
     host_.machine_established(machine);
   });
 }
 
-void Machine::write_off_failures() {
-  post([this] { stores_.write_off_failures(); });
+void Machine::write_off_failures(std::uint32_t seat_changes) {
+  post([=, this] { stores_.write_off_failures(seat_changes); });
+}
+
+void Machine::seat_changed(std::uint32_t index) {
+  post([=, this] {
+    const SeatChange& change = directory_.seat_change(index);
+    if (change.machine != self_) host_.seat_changed(change);
+    stores_.set_seat_changes(index + 1);
+  });
+}
+
+void Machine::lists_questioned(std::uint32_t turnover) {
+  post([=, this] {
+    if (stores_.are_lists_at_rest()) tell_membership(&Membership::note_lists_rested, turnover);
+  });
 }
 
 void Machine::note_replaced(MachineId machine) {

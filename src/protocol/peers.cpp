@@ -167,7 +167,8 @@ void Machine::follow_vouch(MachineId from, const wire::Vouch& vouch, Standing::W
     standing_.vouched(from, vouch.ticket, way);
     seek_vouchers();
   } else if (peers_[from].state == MachineState::kLive && !is_final(peers_[self_].state) &&
-             directory_.has_joined(self_) && vouch.machines >= directory_.machines()) {
+             directory_.absentee() != from && directory_.has_joined(self_) &&
+             vouch.machines >= directory_.machines()) {
     send_vouch(from, {.ticket = vouch.ticket, .is_answer = 1}, way);
   }
 }
@@ -198,6 +199,7 @@ void Machine::tell_of_repairs() {
 
 void Machine::tick_peers() {
   tell_of_repairs();
+  if (stores_.take_first_use()) tell_membership(&Membership::note_checkpoints);
   seek_vouchers();
   tell_membership(&Membership::set_path_full, path_load_.is_full(running()));
   for (const MachineId machine : data_.links().machines_in_tick()) {

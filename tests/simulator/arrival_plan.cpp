@@ -130,6 +130,43 @@ Plan storm_plan(Random& random, std::size_t machines, int count) {
   return plan;
 }
 
+Plan absences_plan(Random& random, std::size_t machines) {
+  if (machines == 0) machines = 3 + random.below(random.chance(0.7) ? 3 : 10);
+  Plan plan = quiet_plan(machines);
+  const bool is_mixed = random.chance(0.5);
+  plan.saves = is_mixed ? Plan::Saves::kAmidAnyFaults : Plan::Saves::kAmidSingleSilences;
+  plan.job.expel_after = is_mixed ? random.pick<Time>({7s, 30s}) : 30s;
+  for (MachineEntry& machine : plan.job.machines) machine.slots = 2;
+  const auto any_machine = [&] { return static_cast<MachineId>(random.below(machines)); };
+  Time at = random.between(1s, 2s);
+  for (std::size_t left = 1 + random.below(4); left > 0; --left) {
+    const MachineId victim = any_machine();
+    const Time length = random.between(3500ms, 8s);
+    const Kind kind = random.pick({Kind::kPause, Kind::kPause, Kind::kCut, Kind::kCutOut});
+    Fault& silence = add_fault(plan, kind, at, {victim});
+    silence.duration = length;
+    silence.still_clock = kind == Kind::kPause && random.chance(0.5);
+    const Time near = random.pick<Time>({at + 3700ms, at + length - 500ms, at + length}) +
+                      random.between(0s, random.pick<Time>({20ms, 600ms}));
+    at += length + random.between(0s, random.pick<Time>({200ms, 6s})) + (is_mixed ? 0s : 1s);
+    if (!is_mixed) continue;
+    std::vector<MachineId> others;
+    const double share = random.pick({0.0, 0.3, 1.0});
+    for (MachineId other = 0; other < machines; ++other) {
+      if (other != victim && random.chance(share)) others.push_back(other);
+    }
+    if (others.empty()) others = {any_machine()};
+    const Kind second = random.pick({Kind::kKill, Kind::kKill, Kind::kCut, Kind::kReset});
+    add_fault(plan, second, near, others).duration =
+        second == Kind::kCut ? random.between(1s, 5s) : 0s;
+    if (random.chance(0.3)) plan.arrivals.push_back({.at = near + random.between(0s, 2s) - 1s});
+  }
+  plan.finish = at + 3s;
+  plan.worlds.push_back({.at = 100ms, .ranks = machines, .lasts = at + 2s, .tolerant = true});
+  extend_faults(random, plan);
+  return plan;
+}
+
 Plan exodus_plan(Random& random, std::size_t machines) {
   Plan plan = quiet_plan(machines);
   plan.job.machine_of = {0};

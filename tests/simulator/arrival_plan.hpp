@@ -31,6 +31,9 @@ Plan team_joins_plan(Random& random, std::size_t machines);
 Plan old_age_plan(Random& random, std::size_t machines, int count);
 // `count` times, a machine is lost or drained and another joins. The first ones go first.
 Plan storm_plan(Random& random, std::size_t machines, int count);
+// Ranks on every machine save and restore, while one machine after another falls silent for too
+// short a time to be expelled. In half of the plans, other faults and joins meet those silences.
+Plan absences_plan(Random& random, std::size_t machines);
 // A machine is cut off while the other two admit three more. Those two crash, and the cut heals.
 Plan sponsors_crash_plan(Random& random);
 // All machines but the first are drained, one right after another.

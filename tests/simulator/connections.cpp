@@ -141,6 +141,7 @@ void Connections::greet(const DialPtr& dial) {
   Connections& other = simulation_.nodes[peer].connections();
   dial->socket = sockets_.emplace_back(
       std::make_shared<Socket>(node_.id, simulation_.network, simulation_.scheduler));
+  dial->socket->resets_on_close = node_.directory().absentee() == peer;
   Socket* theirs =
       other.sockets_
           .emplace_back(std::make_shared<Socket>(peer, simulation_.network, simulation_.scheduler))
@@ -188,6 +189,7 @@ void Connections::abandon(DialPtr dial) {
 void Connections::established(const SocketPtr& socket, MachineId id, const Hello& hello) {
   const bool is_stream = hello.link_index != kLifeline;
   if (is_parted(node_.state_of(id)) || is_final(node_.state_of(node_.id))) return socket->reset();
+  socket->resets_on_close |= node_.directory().absentee() == id;
   protocol::Machine& machine = node_.machine();
   const LinkId link{id, hello.link_index};
   if (hello.link_index == kCallBack) {
@@ -266,6 +268,20 @@ void Connections::renew_lifelines() {
   }
   lifelines_checked_at_ = protocol::kLongAgo;
   tick();
+}
+
+void Connections::follow(const SeatChange& change) {
+  for (const auto& [link, dials] : dials_) {
+    while (link.peer == change.machine && !dials.empty()) abandon(dials[0]);
+  }
+  for (SocketPtr& lifeline : lifelines_[change.machine]) {
+    if (lifeline) lifeline->resets_on_close = true;
+    if (change.is_return) disconnect(lifeline);
+  }
+  for (auto& [id, stream] : streams_) {
+    if (id.peer == change.machine && stream.socket) stream.socket->resets_on_close = true;
+  }
+  if (change.is_return) lifelines_checked_at_ = protocol::kLongAgo;
 }
 
 void Connections::abandon_handshakes() {

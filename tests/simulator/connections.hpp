@@ -27,6 +27,7 @@ class Connections final : public protocol::Transport {
   void drop(MachineId machine);  // all of them, if it is this one
   void abandon_handshakes();
   void renew_lifelines();
+  void follow(const SeatChange& change);
   bool has_had_stream_with(MachineId machine) const { return partners_.contains(machine); }
   // Applies `action` to each socket that this machine has open.
   void each_socket(void (Socket::*action)());

@@ -56,6 +56,7 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "team-joins") return team_joins_plan(random, options.machines);
   if (options.scenario == "old-age") return old_age_plan(random, options.machines, options.trials);
   if (options.scenario == "storm") return storm_plan(random, options.machines, options.trials);
+  if (options.scenario == "absences") return absences_plan(random, options.machines);
   if (options.scenario == "exodus") return exodus_plan(random, options.machines);
   if (options.scenario == "sponsors-crash") return sponsors_crash_plan(random);
   if (options.scenario == "joins-in-delay") return joins_in_delay_plan(random, options.machines);
@@ -158,8 +159,8 @@ int main(int argc, char** argv) try {
                                      "crowd",    "relays",     "flapping",   "clocks-still"};
   for (const auto& [name, kind] : tidelock::simulator::kSicknesses) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"worlds", "series", "joins", "storm", "sponsors-crash"});
-  scenarios.insert(scenarios.end(),
-                   {"joins-in-delay", "exodus", "slow", "in-a-row", "silent-start", "overload"});
+  scenarios.insert(scenarios.end(), {"joins-in-delay", "exodus", "absences", "slow", "in-a-row",
+                                     "silent-start", "overload"});
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"rush", "attempts", "teams", "unheard-end", "unheard-death"});
   scenarios.insert(scenarios.end(), {"team-joins", "old-age"});
@@ -169,8 +170,9 @@ int main(int argc, char** argv) try {
   app.add_option("scenario", options.scenario)->check(CLI::IsMember(scenarios));
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds to run");
-  app.add_option("--machines", options.machines,
-                 "Optional only for random, worlds, joins, attempts, teams and team-joins")
+  app.add_option(
+         "--machines", options.machines,
+         "Optional only for random, worlds, joins, attempts, teams, team-joins and absences")
       ->check(CLI::Range(2, 5000));
   app.add_option("--victims", options.victims, "How many machines an outage hits");
   app.add_option("--trials", options.trials, "Pauses and cuts, or a series' worlds, for each seed");
@@ -204,7 +206,8 @@ int main(int argc, char** argv) try {
   CLI11_PARSE(app, argc, argv);
   const bool draws_size = options.scenario == "random" || options.scenario == "worlds" ||
                           options.scenario == "joins" || options.scenario == "sponsors-crash" ||
-                          options.scenario == "attempts" || options.scenario.starts_with("team");
+                          options.scenario == "attempts" || options.scenario.starts_with("team") ||
+                          options.scenario == "absences";
   if (!draws_size && options.victims >= options.machines) {
     throw std::invalid_argument("this scenario needs --machines, and fewer --victims than that");
   }

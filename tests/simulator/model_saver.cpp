@@ -41,6 +41,8 @@ void ModelSaver::act() {
   Random& random = simulation_.random;
   require(!began_ || now - *began_ < 2s || !simulation_.later.is_calm(now - 2s),
           "a checkpoint call of rank {} hangs", rank_);
+  require(!began_ || now - *began_ < timing::kBound || !is_bystander(),
+          "a silent machine holds up a checkpoint call of rank {}", rank_);
   if (began_ || !random.chance(0.1)) return;
   began_ = now;
   name_ = random.below(kNames);
@@ -66,6 +68,10 @@ void ModelSaver::hear(const wire::CheckpointResult& result) {
     require(result.outcome == Outcome::kDone, "a checkpoint call of rank {} has failed", rank_);
     simulation_.saves[call_.step].succeeded = simulation_.scheduler.now();
   }
+  if (is_bystander()) {
+    simulation_.statistics.note("checkpoint call beside silences, s",
+                                seconds(simulation_.scheduler.now() - *began_));
+  }
   began_.reset();
   post(wire::CheckpointEnd{call_.call});
 }
@@ -88,6 +94,16 @@ void ModelSaver::check_restore(const wire::CheckpointResult& result) const {
                 save.succeeded.value_or(kForever) >= *began_,
             "a restore of rank {} has missed the save of {:.3f} s", rank_, seconds(save.began));
   }
+}
+
+// Its own machine has been heard since a while before the call.
+bool ModelSaver::is_bystander() const {
+  const auto meets_call = [&](const Fault& fault) {
+    return fault.machines[node_.id] && fault.at <= simulation_.scheduler.now() &&
+           fault.end() + timing::kRedialEvery >= *began_;
+  };
+  return simulation_.plan.saves == Plan::Saves::kAmidSingleSilences &&
+         std::ranges::none_of(simulation_.plan.faults, meets_call);
 }
 
 bool ModelSaver::may_be_lost() const {

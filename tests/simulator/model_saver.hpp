@@ -32,6 +32,7 @@ class ModelSaver {
     outbox_.post(wire::header_for<Body>(rank_, rank_), wire::bytes_of(body));
   }
   void check_restore(const wire::CheckpointResult& result) const;
+  bool is_bystander() const;
   bool may_be_lost() const;
 
   Simulation& simulation_;

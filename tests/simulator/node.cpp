@@ -246,8 +246,18 @@ void Node::machine_joined(MachineId machine) {
   simulation_.arrivals.joined(*this, machine);
 }
 
+void Node::seat_changed(const SeatChange& change) {
+  connections_.follow(change);
+  simulation_.scheduler.trace("m{} hears that m{} {}", id, change.machine,
+                              change.is_return ? "has a new seat" : "is set aside");
+  simulation_.statistics.count(change.is_return ? "new seats heard of" : "absences heard of");
+}
+
 void Node::machine_established(MachineId machine) {
-  if (machine != id) return;
+  if (machine != id || id < simulation_.plan.job.machines.size() ||
+      std::exchange(is_established_, true)) {
+    return;
+  }
   simulation_.statistics.count("machines established");
   simulation_.statistics.note("seconds until a machine is established",
                               seconds(simulation_.scheduler.now() - joined_at_));

@@ -80,8 +80,10 @@ class Node final : protocol::Machine::Host {
   void machine_added(MachineId machine, std::uint64_t token) override;
   void machine_joined(MachineId machine) override;
   void machine_established(MachineId machine) override;
+  void seat_changed(const SeatChange& change) override;
   void admission_refused(std::uint64_t token, const std::string& why) override;
 
+  bool is_established_ = false;
   Time joined_at_{};
 
   struct Datagram {

@@ -129,8 +129,9 @@ struct Plan {
     }
   };
   Gag gag;
-  // By the ranks of later worlds. Losses that are far apart must lose no checkpoint.
-  enum class Saves : std::uint8_t { kNone, kAmidAnyFaults, kAmidSingleLosses };
+  // By the ranks of later worlds. Losses that are far apart must lose no checkpoint, and such
+  // silences hold up no call elsewhere for 5 s.
+  enum class Saves : std::uint8_t { kNone, kAmidAnyFaults, kAmidSingleLosses, kAmidSingleSilences };
   Saves saves = Saves::kNone;
   Saves mirrors = Saves::kNone;  // the same for their epochs on mirrored windows
   // What ranks assert, and whether they keep to it. A false assertion shows that the checker works.

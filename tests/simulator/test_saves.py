@@ -18,3 +18,9 @@ def test_checkpoints_outlive_every_machine_that_the_job_started_with(mpi, machin
     output = simulate(mpi, "storm", "--saves", "--machines", machines, "--trials", 16)
     assert figure(output, "restores on machines that joined") > 100
     assert figure(output, "machines established") >= 8
+
+
+def test_a_silent_machine_holds_up_no_call_elsewhere_and_no_restore_is_stale(mpi):
+    output = simulate(mpi, "absences", "--seeds", 60)
+    assert figure(output, "new seats heard of") > 100
+    assert 3 < figure(output, "checkpoint call beside silences, s", "most") < 5

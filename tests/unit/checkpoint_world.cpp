@@ -89,6 +89,7 @@ CheckpointWorld::CheckpointWorld(std::uint64_t seed, MachineId machines, Rank ra
       job_(job_of(machines, ranks_each, domains)),
       directory_(job_),
       ranks_each_(ranks_each),
+      seats_(machines),
       established_(machines),
       used_(machines),
       limits_(machines, std::numeric_limits<std::int64_t>::max()),
@@ -142,8 +143,8 @@ bool CheckpointWorld::step() {
     });
   }
   if (writes_off_failures && write_off()) return true;
-  if (established_ < directory_.machines() && are_lists_at_rest()) {
-    established_ = static_cast<MachineId>(directory_.machines());
+  if (established_ < seats_ && are_lists_at_rest()) {
+    established_ = seats_;
     tell_all([count = established_](CheckpointStore& store) { store.set_established(count); });
     return true;
   }
@@ -296,6 +297,7 @@ MachineId CheckpointWorld::join(std::optional<MachineId> as) {
   if (as) entry = directory_.machine(*as);
   entry.slots = ranks_each_;
   directory_.add_machine(entry);
+  ++seats_;
   directory_.add_world({.slots = {{machine, SlotId{}, ranks_each_}}});
   used_.push_back(0);
   limits_.push_back(std::numeric_limits<std::int64_t>::max());
@@ -319,11 +321,13 @@ MachineId CheckpointWorld::join(std::optional<MachineId> as) {
 }
 
 bool CheckpointWorld::write_off() {
-  written_off_.resize(lost_.size());
-  if (written_off_ == lost_ || !are_lists_at_rest()) return false;
-  tell_all([lost = written_off_ = lost_](CheckpointStore& store) {
-    for (MachineId machine = 0; machine < lost.size(); ++machine) {
-      if (lost[machine]) store.write_off(machine);
+  const std::pair losses{lost_, directory_.seat_changes()};
+  if (written_off_ == losses || !are_lists_at_rest()) return false;
+  written_off_ = losses;
+  tell_all([losses](CheckpointStore& store) {
+    store.write_off_seat_changes(losses.second);
+    for (MachineId machine = 0; machine < losses.first.size(); ++machine) {
+      if (losses.first[machine]) store.write_off(machine);
     }
   });
   return true;
@@ -370,6 +374,20 @@ void CheckpointWorld::expel(MachineId machine) {
   lost_[machine] = true;
   silent_[machine] = false;
   announce(machine, MachineState::kExpelled);
+}
+
+void CheckpointWorld::change_seat(MachineId machine) {
+  const bool returns = directory_.absentee() == machine;
+  for (Node& node : nodes_) {
+    if (!returns || node.machine != machine) continue;
+    node.store.set_seat_changes(directory_.seat_changes());
+    node.store.spread_news();
+  }
+  seats_ += returns ? 1 : 0;
+  directory_.change_seat(machine, directory_.machines());
+  tell_all([count = directory_.seat_changes()](CheckpointStore& store) {
+    store.set_seat_changes(count);
+  });
 }
 
 void CheckpointWorld::tell_only(const std::set<MachineId>& hearers, MachineId machine,

@@ -68,6 +68,8 @@ class CheckpointWorld {
   void silence(MachineId machine, bool silent);
   // It runs on, and reaches those that have not yet heard.
   void expel(MachineId machine);
+  // It is set aside, or returns if it was. A machine returns only once it knows that it was aside.
+  void change_seat(MachineId machine);
   // Those hear it at once, whether or not it is true.
   void tell_only(const std::set<MachineId>& hearers, MachineId machine, MachineState state);
   void kill(Rank rank);
@@ -171,14 +173,15 @@ class CheckpointWorld {
   Job job_;
   Directory directory_;
   Rank ranks_each_;
-  MachineId established_;
+  std::uint32_t seats_;
+  std::uint32_t established_;  // of those
   std::vector<News> history_;
   Time now_{};
   std::deque<std::int64_t> used_;
   std::vector<std::int64_t> limits_;
   std::vector<bool> crashed_;
   std::vector<bool> lost_;
-  std::vector<bool> written_off_;
+  std::pair<std::vector<bool>, std::uint32_t> written_off_;  // with the changes of seats
   std::vector<bool> silent_;
   std::vector<Readiness> readiness_;
   std::vector<bool> killed_;

@@ -111,6 +111,7 @@ void Connector::dial(LinkId link, std::uint64_t dial_number) {
     dials_[link].last_error = error;
     return;
   }
+  if (directory_.absentee() == link.peer) reset_on_close(socket);  // see Streams::follow()
   const Hello hello{self_, link.link_index, dial_number, digest_of(local_address(socket.get()))};
   begin(
       link,

@@ -73,6 +73,7 @@ void Streams::established(Fd socket, MachineId id, const Hello& hello) {
     connector_.dial({id, Hello::kCallBack}, 0);
   }
   if (hello.link_index == Hello::kCallBack && hello.dialler != self_) machine_.called_back();
+  if (directory_.absentee() == id) reset_on_close(socket);
   if (is_parted(machine_.state(id)) || is_final(machine_.state(self_)) ||
       (hello.link_index >= links_per_peer_ && hello.link_index != Hello::kLifeline)) {
     reset_connection(socket);
@@ -226,6 +227,15 @@ void Streams::renew_lifelines() {
     for (Fd& lifeline : pair) disconnect(lifeline);
   }
   dial_lifelines(machine_.clock().now().running);
+}
+
+void Streams::follow(const SeatChange& change) {
+  connector_.abandon_dials(change.machine);
+  for (Fd& lifeline : lifelines_[change.machine]) {
+    if (lifeline) change.is_return ? disconnect(lifeline) : reset_on_close(lifeline);
+  }
+  if (change.is_return) return dial_lifelines(machine_.clock().now().running);
+  transport_.reset_all_on_close(change.machine);
 }
 
 void Streams::dial_lifelines(Time now) {

@@ -202,10 +202,11 @@ void TcpTransport::replace(LinkId link, Fd socket) {
   if (changed.socket) watch(changed, EPOLL_CTL_ADD);
 }
 
-void TcpTransport::reset_all_on_close() {
+void TcpTransport::reset_all_on_close(std::optional<MachineId> only_to) {
   const std::lock_guard lock(table_mutex_);
   for (const auto& each : connections_) {
-    if (each->socket) reset_on_close(each->socket);
+    if (each->socket && only_to.value_or(each->id.peer) == each->id.peer)
+      reset_on_close(each->socket);
   }
 }
 

@@ -45,7 +45,7 @@ class TcpTransport final : public protocol::Transport {
 
   // The rest is for one thread. An empty socket leaves the link without a connection.
   void replace(LinkId link, Fd socket);
-  void reset_all_on_close();
+  void reset_all_on_close(std::optional<MachineId> only_to = {});
   State state(LinkId link);
   TcpState health(LinkId link);
   bool is_within_frame(LinkId link) { return connection(link).is_within_frame; }

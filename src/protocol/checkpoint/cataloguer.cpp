@@ -45,7 +45,7 @@ struct Cataloguer::Books {
     serve(batch);
     const bool is_tidy = shared.members != nullptr && drop_spent(batch);
     sweep(batch);
-    const disk::Catalog* catalog = writer.catalog();
+    const disk::Catalog* catalog = has_resigned ? nullptr : writer.catalog();
     shared.catalogued = catalog != nullptr ? disk::JobsSaves(*catalog, job) : disk::JobsSaves();
     if (shared.members != nullptr) shared.members->note_catalog(is_tidy ? catalog : nullptr);
   }
@@ -156,14 +156,14 @@ struct Cataloguer::Books {
   std::uint32_t job;
   CatalogWriter writer;
   std::set<PackId> spent;
+  std::atomic<bool> has_resigned = false;
 };
 
 Cataloguer::Cataloguer(Post& post, std::uint32_t term)
     : post_(post),
-      books_(
-          std::make_shared<Books>(Books{*post.disk, post.disk->files, post.disk->job,
-                                        CatalogWriter(post.disk->files, {post.disk->job, term},
-                                                      post.disk->owner_file, post.disk->keep)})) {
+      books_(new Books{*post.disk, post.disk->files, post.disk->job,
+                       CatalogWriter(post.disk->files, {post.disk->job, term},
+                                     post.disk->owner_file, post.disk->keep)}) {
   start_batch();
 }
 
@@ -228,6 +228,17 @@ void Cataloguer::start_batch() {
   run(batch);
 }
 
+// What it has catalogued may be replaced, and must not be missed at the job's end.
+void Cataloguer::resign() {
+  books_->has_resigned = true;
+  post_.disk->run(post_.host, [&shared = *post_.disk]() -> std::function<void()> {
+    const std::lock_guard lock(shared.catalog_mutex);
+    shared.catalogued = {};
+    if (shared.members != nullptr) shared.members->note_catalog(nullptr);
+    return [] {};
+  });
+}
+
 bool Cataloguer::has_stale_saves() const {
   return post_.disk->members != nullptr && post_.disk->members->has_stale();
 }
@@ -239,7 +250,8 @@ void Cataloguer::tick() {
     tidy_at_ = post_.now + kTidyEvery;
     start_batch();
   }
-  if (held_back_ && post_.host.is_settled(question_)) run(std::exchange(held_back_, nullptr));
+  if (held_back_ && !books_->has_resigned && post_.host.is_settled(question_))
+    run(std::exchange(held_back_, nullptr));
 }
 
 void Cataloguer::run(const std::shared_ptr<Batch>& batch) {
@@ -262,7 +274,7 @@ void Cataloguer::run(const std::shared_ptr<Batch>& batch) {
 
 void Cataloguer::finish(const Batch& batch) {
   // This machine has been expelled. Registrars will hear of that, and ask its successor.
-  if (batch.right == CatalogWriter::Right::kPassedOnInJob) return;
+  if (batch.right == CatalogWriter::Right::kPassedOnInJob || books_->has_resigned) return;
   for (const std::string& warning : batch.warnings)
     post_.host.checkpoint_event({.trouble = warning});
   if (std::exchange(trouble_, batch.trouble) != batch.trouble && !batch.trouble.empty()) {

@@ -16,6 +16,8 @@ class Cataloguer {
   void receive(const Name& name, const Part& part);
   bool wants_tick() const;
   void tick();
+  // Its machine has been set aside. What the disk has begun, the successor fences.
+  void resign();
 
  private:
   // A request, or a save whose parts have all come. The commit makes it the reply.

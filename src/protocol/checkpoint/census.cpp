@@ -10,6 +10,9 @@
 //   or has the whole draft of the next save, or that is recorded.
 // - It is unfinished: see is_unfinished().
 //
+// A machine that is aside may be passed over with no Notice, so what it was told before it had
+// returned counts as in doubt.
+//
 // Each rests only on what is found, so a later census, which finds less, proves nothing more.
 #include "protocol/checkpoint/registrar.hpp"
 
@@ -111,8 +114,9 @@ bool Registrar::may_be_witness(std::uint32_t segment) const {
 // Before `next_` is committed. Returns whether that must wait.
 bool Registrar::doubt_the_rest() {
   std::erase_if(sure_, [&](const Holder& each) {
-    return post_.failed(each.first) || (phase_ == Phase::kRepairing &&
-                                        next_.segments[each.second].copy_at(each.first) != nullptr);
+    return !may_keep_list(each.first) ||
+           (phase_ == Phase::kRepairing &&
+            next_.segments[each.second].copy_at(each.first) != nullptr);
   });
   if (sure_.empty()) return false;
   const bool is_save = phase_ == Phase::kSaving;
@@ -138,7 +142,16 @@ bool Registrar::is_beyond_reach(const Holding& holding) const {
 void Registrar::receive(StoreId from, const Holding& holding) {
   if (!leading_) return;
   unsettled_.emplace(from, holding.segment);
-  note_trace(from, holding);
+  const auto told_at =
+      std::max(holding.listing.as_of.seat_changes, holding.next.as_of.seat_changes);
+  if (!post_.layout.was_aside_since(from, told_at)) return note_trace(from, holding);
+  // It may have missed a drop, and then nothing is lost.
+  if (phase_ != Phase::kCensus && !is_beyond_reach(holding)) return;
+  Holding doubtful = holding;
+  doubtful.is_sure = 0;
+  doubtful.is_doubted = 1;
+  doubtful.next = {};
+  note_trace(from, doubtful);
 }
 
 // Of a checkpoint that this store may have no list of.

@@ -80,7 +80,9 @@ void Registrar::start_write() {
             .term = asked_->request.term};
   for (; part.segment < part.segments; ++part.segment) {
     const auto& [first, second] = list_.segments[part.segment].copies;
-    const StoreId writer = (first.survives(post_) ? first : second).store;
+    const bool takes_second =
+        !first.survives(post_) || (second.survives(post_) && post_.layout.is_away(first.store));
+    const StoreId writer = (takes_second ? second : first).store;
     asked_->writers.insert(writer);
     order(writer,
           {.verb = syncs_.empty() ? Verb::kWrite : Verb::kWriteNow, .segment = part.segment},
@@ -88,9 +90,13 @@ void Registrar::start_write() {
   }
 }
 
+bool Registrar::is_writing_at(std::optional<MachineId> machine) const {
+  return asked_ && std::ranges::count(asked_->writers, machine, &StoreId::machine) > 0;
+}
+
 void Registrar::forget_request_to_the_failed() {
   if (!asked_ ||
-      (!post_.failed(post_.cataloguer(asked_->request.term)) &&
+      (asked_->request.term == post_.cataloguer_term() &&
        std::ranges::none_of(asked_->writers, [&](StoreId each) { return post_.failed(each); }))) {
     return;
   }

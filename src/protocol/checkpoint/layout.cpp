@@ -1,5 +1,7 @@
 #include "protocol/checkpoint/layout.hpp"
 
+#include "base/invariant.hpp"
+
 namespace tidelock::protocol::checkpoint {
 namespace {
 
@@ -24,18 +26,59 @@ constexpr int kStaying = 32;
 Layout::Layout(const Directory& directory)
     : directory_(directory),
       at_start_(static_cast<std::uint32_t>(directory.start().machines.size())) {
-  while (hosts_ < at_start_) machines_.push_back({hosts_++});
+  for (; hosts_ < at_start_; ++hosts_) {
+    machines_.push_back({.host = hosts_, .seat = hosts_});
+    seats_.push_back({hosts_});
+  }
 }
 
 void Layout::learn_of(MachineId machine) {
   while (machines() <= machine) {
+    while (seat_changes_ < directory_.seat_changes() &&
+           directory_.seat_change(seat_changes_).machines <= machines()) {
+      take_seat_change();
+    }
     const std::string& name = directory_.machine(machines()).name;
     MachineId same = 0;
     while (directory_.machine(same).name != name) ++same;
-    machines_.push_back({same < machines() ? machines_[same].host : hosts_++});
+    machines_.push_back(
+        {.host = same < machines() ? machines_[same].host : hosts_++, .seat = seats()});
+    seats_.push_back({machines() - 1});
     news_ = true;
     ring_.reset();
+    heads_.clear();
   }
+}
+
+void Layout::take_seat_change() {
+  const SeatChange& change = directory_.seat_change(seat_changes_++);
+  invariant(change.machines == machines(), "every store gives out the seats in the same order");
+  Machine& machine = machines_[change.machine];
+  if (change.is_return) {
+    absentee_.reset();
+    machine.seat = seats();
+    machine.seated_at = seat_changes_;
+    seats_.push_back({change.machine});
+  } else {
+    absentee_ = change.machine;
+    seats_[machine.seat].left_at = seat_changes_;
+  }
+  news_ = true;
+  ring_.reset();
+  heads_.clear();
+}
+
+void Layout::set_seat_changes(std::uint32_t count) {
+  while (seat_changes_ < std::min(count, directory_.seat_changes())) {
+    learn_of(directory_.seat_change(seat_changes_).machines - 1);
+    take_seat_change();
+  }
+}
+
+std::optional<MachineId> Layout::away() const {
+  if (!absentee_) return std::nullopt;
+  const MachineState state = machines_[*absentee_].state;
+  return state == MachineState::kLive || is_final(state) ? std::nullopt : absentee_;
 }
 
 void Layout::set_state(MachineId machine, MachineState state) {
@@ -56,19 +99,21 @@ void Layout::set_readiness(MachineId machine, Readiness readiness) {
 }
 
 void Layout::set_established(std::uint32_t count) {
-  count = std::min({count, machines(), at_start_ + Term::kMostJoined});
+  count = std::min({count, seats(), at_start_ + Term::kMostJoined});
   if (count <= established_) return;
-  established_ = count;
+  for (; established_ < count; ++established_)
+    established_machines_ = std::max(established_machines_, seats_[established_].machine + 1);
   news_ = true;
   heads_.clear();
 }
 
 void Layout::hear_term(const Name& name, Term heard) {
-  if (heard == head(name).term || heard.joined > machines() - at_start_) return;
+  if (heard == head(name).term || heard.joined > seats() - at_start_ || heard.failed == Term::kAll)
+    return;
   set_established(at_start_ + heard.joined);
-  line_.walk(name, at_start_ + heard.joined, machines(), [&](MachineId machine, Line::Position) {
+  line_.walk(name, at_start_ + heard.joined, seats(), [&](SeatId seat, Line::Position) {
     if (heard.failed-- == 0) return false;
-    set_state(machine, MachineState::kCrashed);
+    if (!is_vacant(seat)) set_state(seats_[seat].machine, MachineState::kCrashed);
     return true;
   });
 }
@@ -130,7 +175,7 @@ StoreId Layout::store_for(const Name& name, MachineId machine) const {
 }
 
 StoreId Layout::in_line(const Name& name, std::uint32_t index) const {
-  return store_for(name, line_.at(name, index % machines()));
+  return store_for(name, seats_[line_.at(name, index % seats())].machine);
 }
 
 // A machine that is established behind the registrar leaves the term as it is.
@@ -139,52 +184,58 @@ Layout::Head Layout::head(const Name& name) const {
     if (known == name) return its;
   }
   Term term;
-  MachineId first = 0;
-  line_.walk(name, established_, machines(), [&](MachineId machine, Line::Position) {
-    if (machine >= at_start_ && machine < established_)
-      term.joined = std::max(term.joined, machine + 1 - at_start_);
-    first = machine;
-    term.failed += failed({machine}) ? 1 : 0;
-    return failed({machine});
+  SeatId first = 0;
+  line_.walk(name, established_, seats(), [&](SeatId seat, Line::Position) {
+    if (seat >= at_start_ && seat < established_)
+      term.joined = std::max(term.joined, seat + 1 - at_start_);
+    first = seat;
+    term.failed += is_vacant(seat) ? 1 : 0;
+    return is_vacant(seat);
   });
+  if (is_vacant(first)) term.failed = Term::kAll;
   if (heads_.size() == kHeadsKept) heads_.clear();
-  return heads_.emplace_back(name, Head{term, store_for(name, first)}).second;
+  return heads_.emplace_back(name, Head{term, store_for(name, seats_[first].machine)}).second;
 }
 
 // Those that have joined hold it wherever they will stand, but only established ones are counted.
 // If those are too few, the list is held by all who may then be first in line.
 Layout::Holders Layout::holders(const Name& name) const {
-  std::uint32_t joined = machines();
-  while (joined > established_ && is(joined - 1, Readiness::kJoining)) --joined;
+  const auto is_joining = [&](SeatId seat) {
+    return seat >= established_ && is(seats_[seat].machine, Readiness::kJoining);
+  };
+  SeatId joined = seats();
+  while (is_joining(joined - 1)) --joined;
   Holders found{{Line::kLast}};
   MachineId first = 0;
   std::uint32_t counted = 0;
   int spread = 0;
-  line_.walk(name, joined, joined, [&](MachineId machine, Line::Position position) {
-    if (failed({machine})) return true;
+  line_.walk(name, joined, joined, [&](SeatId seat, Line::Position position) {
+    if (is_vacant(seat)) return true;
+    const MachineId machine = seats_[seat].machine;
     found.stores.insert(store_for(name, machine));
-    if (machine >= established_ || !stays(machine)) return true;
+    if (seat >= established_ || !stays(machine)) return true;
     if (counted == 0) first = machine;
     spread |= separation(first, machine);
     if (++counted <= kSuccessors || spread != ring().widest) return true;
     found.reach.position = position;
-    std::erase_if(found.stores, [&](StoreId each) {
-      return each.machine >= established_ && is(each.machine, Readiness::kJoining);
-    });
+    std::erase_if(found.stores,
+                  [&](StoreId each) { return is_joining(machines_[each.machine].seat); });
     return false;
   });
-  if (!found.stores.empty()) found.reach.machines = found.stores.rbegin()->machine + 1;
+  for (const StoreId store : found.stores)
+    found.reach.seats =
+        std::max<std::uint64_t>(found.reach.seats, machines_[store.machine].seat + 1);
   return found;
 }
 
 std::vector<StoreId> Layout::within(const Name& name, const Reach& reach) const {
-  const auto known = static_cast<MachineId>(std::min<std::uint64_t>(reach.machines, machines()));
+  const auto known = static_cast<SeatId>(std::min<std::uint64_t>(reach.seats, seats()));
   std::vector<StoreId> found;
-  // A machine's position does not depend on how many others have one.
+  // A seat's position does not depend on how many others have one.
   const std::uint32_t drawn = std::max(known, at_start_);
-  line_.walk(name, drawn, drawn, [&](MachineId machine, Line::Position position) {
+  line_.walk(name, drawn, drawn, [&](SeatId seat, Line::Position position) {
     if (position > reach.position) return false;
-    if (machine < known && !failed({machine})) found.push_back(store_for(name, machine));
+    if (seat < known && !is_vacant(seat)) found.push_back(store_for(name, seats_[seat].machine));
     return true;
   });
   return found;
@@ -192,13 +243,15 @@ std::vector<StoreId> Layout::within(const Name& name, const Reach& reach) const 
 
 // They would all have been ahead of every living machine that the job had by then.
 bool Layout::may_have_lost_list(const Name& name, bool ever) const {
-  std::set<MachineId> lost;
-  MachineId oldest_living = machines();
-  line_.walk(name, established_, machines(), [&](MachineId machine, Line::Position) {
-    if (failed({machine})) {
-      if (ever || !machines_[machine].is_written_off) lost.insert(machine);
-    } else {
-      oldest_living = std::min(oldest_living, machine);
+  std::set<SeatId> lost;
+  SeatId oldest_living = seats();
+  line_.walk(name, established_, seats(), [&](SeatId seat, Line::Position) {
+    const auto [machine, left_at] = seats_[seat];
+    if (!is_vacant(seat)) {
+      oldest_living = std::min(oldest_living, seat);
+    } else if (ever || (left_at != 0 ? left_at > written_off_changes_
+                                     : !machines_[machine].is_written_off)) {
+      lost.insert(seat);
     }
     lost.erase(lost.lower_bound(oldest_living), lost.end());
     return lost.size() <= kSuccessors && oldest_living >= at_start_;
@@ -235,7 +288,8 @@ std::set<StoreId> Layout::recorders(const Name& name) const {
 }
 
 Turnover Layout::turnover() const {
-  return {established_, machines() - static_cast<std::uint32_t>(ring().machines.size())};
+  return {established_machines_, machines() - static_cast<std::uint32_t>(ring().machines.size()),
+          seat_changes_};
 }
 
 bool Layout::has_every_record_since(Turnover then) const {
@@ -265,7 +319,8 @@ bool Layout::is_fittest(StoreId first, StoreId second) const {
 bool Layout::is_worth_moving(StoreId first, StoreId second, StoreId partner) const {
   int least_gain = kUsable;
   for (const StoreId store : {first, second, partner}) {
-    if (machines_[store.machine].state != MachineState::kLive) return false;
+    const bool is_left_out = store == second && is_away(store);
+    if (machines_[store.machine].state != MachineState::kLive && !is_left_out) return false;
     if (!is_prompt(store)) least_gain = kOtherDomain;
   }
   return fitness(first, partner) / least_gain > fitness(first, second) / least_gain;

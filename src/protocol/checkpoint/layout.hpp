@@ -35,10 +35,13 @@ class Layout {
   // A machine that has joined is known from the first of these calls that names it.
   void set_state(MachineId machine, MachineState state);
   void set_readiness(MachineId machine, Readiness readiness);
-  // That many machines are: see Line.
+  // It takes in so many of the directory's.
+  void set_seat_changes(std::uint32_t count);
+  // That many seats are: see Line.
   void set_established(std::uint32_t count);
   // It has failed, and every name with a copy left has since been given a whole list.
   void write_off(MachineId machine) { machines_[machine].is_written_off = true; }
+  void write_off_seat_changes(std::uint32_t count) { written_off_changes_ = count; }
   // Another store knew it first. What it shows is final and never mistaken, so hearsay will do.
   void hear_term(const Name& name, Term heard);
   // Whether one of them has changed anything since news was last taken.
@@ -61,18 +64,31 @@ class Layout {
     return machines_[store.machine].state == MachineState::kLive &&
            !is(store.machine, Readiness::kSlow);
   }
+  std::uint32_t seat_changes() const { return seat_changes_; }
+  // It keeps no lists, and its copies may be replaced without its knowledge.
+  bool is_aside(StoreId store) const { return absentee_ == store.machine; }
+  // Or has been, since there had been so many changes of seats.
+  bool was_aside_since(StoreId store, std::uint64_t changes) const {
+    return is_aside(store) || machines_[store.machine].seated_at > changes;
+  }
+  // The machine that is aside, while it is still silent. Nobody waits for it who has a choice.
+  std::optional<MachineId> away() const;
+  bool is_away(StoreId store) const { return away() == store.machine; }
   bool is_draining(StoreId store) const { return is(store.machine, Readiness::kDraining); }
   std::set<MachineId> failed_machines() const;
   std::vector<StoreId> all_stores() const;
 
-  // The first in the name's line that has not failed.
+  // The first in the name's line whose seat is not vacant.
   Head head(const Name& name) const;
   // See Line::at().
   StoreId in_line(const Name& name, std::uint32_t index) const;
+  bool is_vacant_in_line(const Name& name, std::uint32_t index) const {
+    return index < seats() && is_vacant(line_.at(name, index));
+  }
   // Those that must hold the name's list, so that no failure domain has all of them, even once the
   // draining ones have left or those that have joined are established.
   Holders holders(const Name& name) const;
-  // Those that have not failed, in the order of their positions.
+  // Those that have their seats, in the order of their positions.
   std::vector<StoreId> within(const Name& name, const Reach& reach) const;
   // Whether the name may have had a list whose holders have all failed.
   bool may_have_lost_list(const Name& name) const { return may_have_lost_list(name, true); }
@@ -96,8 +112,10 @@ class Layout {
   bool is_fittest(StoreId first, StoreId second) const;
   // Whether the copy at `second` should go to `partner`, while the one at `first` stays.
   bool is_worth_moving(StoreId first, StoreId second, StoreId partner) const;
-  // It is draining, and two other machines can take its copies.
-  bool must_empty(StoreId store) const { return is_draining(store) && ring().staying >= 2; }
+  // It is draining or away, and two other machines can take its copies.
+  bool must_empty(StoreId store) const {
+    return (is_draining(store) || is_away(store)) && ring().staying >= 2;
+  }
   // One of the fittest, if there is another machine: the store half the job away, or a drawn one.
   std::optional<StoreId> partner(const Name& name, StoreId first, std::uint64_t draw) const;
   // Consecutive draws are spread evenly.
@@ -105,11 +123,20 @@ class Layout {
                                       const std::set<MachineId>& passed_over = {}) const;
 
  private:
+  using SeatId = MachineId;  // they are the same until a machine returns
+
   struct Machine {
     std::uint32_t host = 0;  // in the order of the hosts. One that joins again keeps its number
     MachineState state = MachineState::kLive;
     Readiness readiness = Readiness::kReady;
     bool is_written_off = false;
+    SeatId seat = 0;              // its latest
+    std::uint32_t seated_at = 0;  // as a value of seat_changes_
+  };
+
+  struct Seat {
+    MachineId machine = 0;
+    std::uint32_t left_at = 0;  // likewise, if that machine was set aside
   };
 
   // The machines that have not failed, in the order of their hosts.
@@ -117,13 +144,20 @@ class Layout {
     std::vector<MachineId> machines;
     std::vector<std::uint32_t> stores_before;  // each of them, and then their end
     std::vector<std::uint32_t> index;          // by machine
-    std::uint32_t staying = 0;                 // those that are neither draining nor joining
+    std::uint32_t staying = 0;                 // those that are not draining, joining or aside
     int widest = 0;                            // the best separation that two of those may have
   };
 
   bool is(MachineId id, Readiness readiness) const { return machines_[id].readiness == readiness; }
-  bool stays(MachineId id) const { return machines_[id].readiness < Readiness::kDraining; }
+  bool stays(MachineId id) const {
+    return machines_[id].readiness < Readiness::kDraining && absentee_ != id;
+  }
+  SeatId seats() const { return static_cast<SeatId>(seats_.size()); }
+  bool is_vacant(SeatId id) const {
+    return seats_[id].left_at != 0 || failed({seats_[id].machine});
+  }
   void learn_of(MachineId machine);
+  void take_seat_change();
   bool may_have_lost_list(const Name& name, bool ever) const;
   StoreId store_for(const Name& name, MachineId machine) const;
   const Ring& ring() const;
@@ -132,8 +166,13 @@ class Layout {
   const Directory& directory_;
   const std::uint32_t at_start_;  // machines
   const Line line_{at_start_};
-  std::uint32_t established_ = at_start_;
+  std::uint32_t established_ = at_start_;  // seats
+  std::uint32_t established_machines_ = at_start_;
   std::vector<Machine> machines_;
+  std::vector<Seat> seats_;
+  std::uint32_t seat_changes_ = 0;
+  std::uint32_t written_off_changes_ = 0;
+  std::optional<MachineId> absentee_;
   std::uint32_t hosts_ = 0;
   bool news_ = false;
   mutable std::optional<Ring> ring_;                  // made when it is needed

@@ -3,6 +3,9 @@
 // The name draws the order, except that the first three of the machines that the job started with
 // are far apart in it. A machine that joins goes last. Once it is established, it moves to a drawn
 // position too, and the others keep their order.
+//
+// Strictly it is an order of seats. One that returns after it was set aside is given a further
+// seat, and counts here as another machine that has joined.
 #pragma once
 
 #include <functional>

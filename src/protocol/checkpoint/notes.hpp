@@ -54,22 +54,25 @@ struct Term {
   // A Serial has room for no more. Machines that join later stay last in every line.
   static constexpr std::uint32_t kMostJoined = (1 << 14) - 1;
 
-  // It is the line in which so many of the machines that joined are established,
+  // For `failed`, while the only machine that is left is aside.
+  static constexpr std::uint32_t kAll = UINT32_MAX;
+
+  // It is the line in which so many of the later seats are established,
   std::uint32_t joined = 0;
-  // and so many at its head have failed.
+  // and so many at its head are vacant.
   std::uint32_t failed = 0;
 
   Serial first_serial() const { return Serial{joined} << 50 | Serial{failed} << 35; }
   auto operator<=>(const Term&) const = default;
 };
 
-// Which machines hold a name's list: those of the first `machines`, up to a position in its Line.
+// Which machines hold a name's list: those in the first `seats`, up to a position in its Line.
 struct Reach {
   std::uint64_t position = 0;
-  std::uint64_t machines = 0;
+  std::uint64_t seats = 0;
 
   bool covers(const Reach& other) const {
-    return position >= other.position && machines >= other.machines;
+    return position >= other.position && seats >= other.seats;
   }
   bool operator==(const Reach&) const = default;
 };
@@ -77,8 +80,8 @@ struct Reach {
 struct Envelope {
   static constexpr wire::Kind kKind = wire::Kind::kCheckpointStore;
   Topic topic{};
-  std::uint32_t unused = 0;
-  // As far as the sender knows. So nobody acts on a registrar's word after hearing from its
+  std::uint32_t seat_changes = 0;
+  // Both as far as the sender knows. So nobody acts on a registrar's word after hearing from its
   // successor, or from anybody who has.
   Term term;
   Name name;
@@ -114,6 +117,7 @@ struct Result {
 struct Turnover {
   std::uint32_t established = 0;
   std::uint32_t failed = 0;
+  std::uint64_t seat_changes = 0;
 };
 
 // What a list says about one copy, so that it can be made again from its holders: see census.cpp.

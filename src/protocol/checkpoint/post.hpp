@@ -24,8 +24,7 @@ class Post {
   // The line of cataloguers is that of the empty name, in which machines that join stay last.
   StoreId cataloguer(std::uint32_t term) const { return layout.in_line({}, term); }
   std::uint32_t cataloguer_term() {
-    while (lost_cataloguers_ < layout.machines() && failed(cataloguer(lost_cataloguers_)))
-      ++lost_cataloguers_;
+    while (layout.is_vacant_in_line({}, lost_cataloguers_)) ++lost_cataloguers_;
     return lost_cataloguers_;
   }
 
@@ -34,7 +33,7 @@ class Post {
   // Returns the space for `tail_bytes` more.
   template <wire::Plain Note>
   std::byte* send(StoreId to, const Name& name, const Note& note, std::size_t tail_bytes = 0) {
-    const Envelope envelope{.topic = Note::kTopic, .term = term(name), .name = name};
+    const Envelope envelope{Note::kTopic, layout.seat_changes(), term(name), name};
     std::byte* place = host.send(to, sizeof envelope + sizeof note + tail_bytes);
     return wire::put(wire::put(place, envelope), note);
   }

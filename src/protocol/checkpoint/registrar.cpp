@@ -16,7 +16,7 @@ void Registrar::begin_term() {
   TermState::operator=({});
   term_ = post_.term(name_);
   is_moving_ = true;
-  if (post_.registrar(name_) == post_.self) return take_over();
+  if (post_.registrar(name_) == post_.self && may_keep_list(post_.self)) return take_over();
   if (has_list()) post_.send(post_.registrar(name_), name_, ListHeld{});
 }
 
@@ -24,6 +24,8 @@ void Registrar::begin_term() {
 // holders.
 void Registrar::take_over() {
   leading_ = true;
+  seat_changes_ = post_.layout.seat_changes();
+  away_ = post_.layout.away();
   for (const StoreId store : post_.layout.within(name_, farthest_)) successors_.insert(store);
   update_successors();
   forget_lost_drops();
@@ -42,7 +44,7 @@ bool Registrar::update_successors() {
   if (reach.position < reach_.position && is_unwritten()) unsettle_all();  // see Holding
   reach_ = reach;
   farthest_ = {std::max(farthest_.position, reach.position),
-               std::max(farthest_.machines, reach.machines)};
+               std::max(farthest_.seats, reach.seats)};
   surplus_.merge(std::exchange(successors_, std::move(stores)));
   is_moving_ = true;
   return true;
@@ -56,7 +58,7 @@ void Registrar::receive(StoreId from, const ListHeld& /*held*/) {
 // theirs, since some of them may have left in the meantime.
 void Registrar::clear_surplus() {
   std::erase_if(surplus_,
-                [&](StoreId each) { return post_.failed(each) || successors_.contains(each); });
+                [&](StoreId each) { return !may_keep_list(each) || successors_.contains(each); });
   // New successors do not know the copies that a drop is freeing.
   is_moving_ &= !surplus_.empty() || phase_ == Phase::kDropping;
   if (surplus_.empty()) {
@@ -110,18 +112,20 @@ void Registrar::depart(CallId id, StoreId store) {
   if (found->second.present.empty()) calls_.erase(found);
 }
 
-void Registrar::conclude(CallId id, Outcome outcome) {
-  if (id == serving_) {
-    serving_ = 0;
-    phase_ = Phase::kIdle;
-    // A copy that has just been loaded is of no use to others until it is settled.
-    for (const auto& [holder, order] : std::exchange(awaited_, {})) {
-      if (order.verb == Order::Verb::kSettle) unsettled_.insert(holder);
-    }
-    next_ = {};
-    recording_.reset();
-    loading_.clear();
+void Registrar::stop_serving() {
+  serving_ = 0;
+  phase_ = Phase::kIdle;
+  // A copy that has just been loaded is of no use to others until it is settled.
+  for (const auto& [holder, order] : std::exchange(awaited_, {})) {
+    if (order.verb == Order::Verb::kSettle) unsettled_.insert(holder);
   }
+  next_ = {};
+  recording_.reset();
+  loading_.clear();
+}
+
+void Registrar::conclude(CallId id, Outcome outcome) {
+  if (id == serving_) stop_serving();
   if (id == ahead_of_repair_ && outcome == Outcome::kAbandoned) ahead_of_repair_ = 0;
   syncs_.erase(id);
   const auto found = calls_.find(id);
@@ -168,6 +172,7 @@ void Registrar::machines_changed() {
   for (const auto& [id, store] : gone) depart(id, store);
   std::erase_if(awaited_, [&](const auto& each) { return post_.failed(each.first.first); });
   std::erase_if(behind_, [&](StoreId each) { return post_.failed(each); });
+  follow_absences();
   pass_over_silent_holders();
   forget_request_to_the_failed();
   const bool fewer_drops = forget_lost_drops();
@@ -176,6 +181,11 @@ void Registrar::machines_changed() {
   are_notices_due_ = true;
   review_at_ = post_.now;
   if (!is_fresh_from_disk_) announce(list_.surviving(post_));
+}
+
+void Registrar::give_up_list() {
+  list_ = {};
+  count_unwritten();
 }
 
 // Returns whether there were any.
@@ -204,7 +214,7 @@ void Registrar::replicate() {
   behind_ = successors_;
   std::erase_if(known_, [&](StoreId each) { return !has_list() || !successors_.contains(each); });
   if (!has_list()) behind_.insert(surplus_.begin(), surplus_.end());
-  std::erase_if(behind_, [&](StoreId each) { return post_.failed(each); });
+  std::erase_if(behind_, [&](StoreId each) { return !may_keep_list(each); });
   unsent_ = behind_;
   for (const StoreId store : known_) send_replica(store);
   send_next_replica();

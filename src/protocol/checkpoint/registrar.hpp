@@ -7,6 +7,7 @@
 // registrar.cpp follows calls, failures and successors. rounds.cpp drops and copies again.
 // saves.cpp saves. restores.cpp restores and reads. disk_rounds.cpp writes, syncs and loads.
 // census.cpp makes a lost list again. recording.cpp tells the recorders.
+// absences.cpp does without a machine that is aside.
 #pragma once
 
 #include "protocol/checkpoint/term_state.hpp"
@@ -30,6 +31,8 @@ class Registrar : TermState {
   void receive(StoreId from, const Noticed& noticed);
   void receive(StoreId from, const NoticeHeld& held);
   void machines_changed();
+  // Before it is destroyed with a list.
+  void give_up_list();
   // Does whatever the last input, or the time, has made possible.
   void advance();
 
@@ -54,6 +57,10 @@ class Registrar : TermState {
   void begin_term();
   void take_over();
   bool update_successors();
+  bool may_keep_list(StoreId store) const {
+    return !post_.failed(store) && !post_.layout.is_aside(store);
+  }
+  void stop_serving();
   void conclude(CallId id, Outcome outcome);
   void depart(CallId id, StoreId store);
   bool forget_lost_drops();
@@ -87,6 +94,7 @@ class Registrar : TermState {
   bool can_restore_without(const Holder& holder) const;
   void pass_over_silent_holders();
   bool has_better_partner(std::uint32_t segment, StoreId first, StoreId second) const;
+  const Call* waiting(Task task);
   const Call* waiting_restore();
   std::optional<StoreId> home_for(const Call* restore, std::uint32_t segment) const;
   void repair(std::uint32_t segment, std::optional<StoreId> home);
@@ -126,6 +134,12 @@ class Registrar : TermState {
   void finish_census();
   void note_lost(const Holding& holding);
 
+  // absences.cpp
+  void follow_absences();
+  void follow_return(MachineId machine);
+  void put_call_back();
+  void do_without_absentee();
+
   // recording.cpp
   Notice current_notice() const;
   void send_notice(StoreId recorder, const Notice& notice);
@@ -144,6 +158,7 @@ class Registrar : TermState {
   void ask(Request::Verb verb);
   void start_write();
   void forget_request_to_the_failed();
+  bool is_writing_at(std::optional<MachineId> machine) const;
   void answer_syncs(const Asked& asked, const Reply& reply);
   void finish_drop(Outcome outcome);
   void look_up();

@@ -15,6 +15,7 @@ void Registrar::advance() {
   put_repair_off();
   while (leading_ && behind_.empty()) {
     clear_surplus();
+    do_without_absentee();
     if (!awaited_.empty() || !behind_.empty() || !finish_recording()) return;
     switch (phase_) {
       case Phase::kIdle:
@@ -81,7 +82,11 @@ bool Registrar::start_something() {
     settle(Phase::kIdle);
     return true;
   }
-  const bool is_put_off = !queue_.empty() && queue_.front() == ahead_of_repair_;
+  // A save makes all copies anew, so it need not wait for those that are away to be moved.
+  const bool save_goes_first =
+      away_ && !waits_for_review_ && waiting(Task::kSave) != nullptr && list_.surviving(post_) == 2;
+  const bool is_put_off =
+      save_goes_first || (!queue_.empty() && queue_.front() == ahead_of_repair_);
   if (review_at_ && *review_at_ <= post_.now && !is_put_off && review()) return true;
   if (follow_up_on_disk()) return true;
   if (waits_for_review_ && !is_put_off) return false;
@@ -303,15 +308,19 @@ void Registrar::order_copy(std::uint32_t segment, Copy source, StoreId partner,
                   .is_awaited = is_awaited});
 }
 
-// The next call to be served, if that is a restore with as many members as there are segments.
-const Registrar::Call* Registrar::waiting_restore() {
+// The next call to be served, if it has that task.
+const Registrar::Call* Registrar::waiting(Task task) {
   std::erase_if(queue_, [&](CallId id) {
     return !calls_.contains(id) || calls_.at(id).outcome != Outcome::kNone;
   });
   const Call* next = queue_.empty() ? nullptr : &calls_.at(queue_.front());
-  return next != nullptr && next->task == Task::kRestore && next->size == list_.segments.size()
-             ? next
-             : nullptr;
+  return next != nullptr && next->task == task ? next : nullptr;
+}
+
+// With as many members as there are segments.
+const Registrar::Call* Registrar::waiting_restore() {
+  const Call* next = waiting(Task::kRestore);
+  return next != nullptr && next->size == list_.segments.size() ? next : nullptr;
 }
 
 // A lost copy is best made again where a restore is about to need it, so that its bytes cross the
@@ -326,20 +335,24 @@ std::optional<StoreId> Registrar::home_for(const Call* restore, std::uint32_t se
   return suits ? std::optional(home) : std::nullopt;
 }
 
-// Makes a lost copy again, or moves one that is draining or could be further from the other.
+// Makes a lost copy again, or moves one that is draining or away, or could be further from the
+// other.
 void Registrar::repair(std::uint32_t segment, std::optional<StoreId> home) {
   const Layout& layout = post_.layout;
   auto& [first, second] = next_.segments[segment].copies;
-  if (!first.survives(post_) || (second.survives(post_) && layout.must_empty(first.store))) {
+  const bool keeps_second = second.survives(post_) && !layout.is_away(second.store);
+  if (!first.survives(post_) || (keeps_second && layout.must_empty(first.store)))
     std::swap(first, second);
-  }
   const bool is_move = second.survives(post_);
   if (!is_move) second = {};
+  if (layout.is_away(first.store)) return;
   if (home) return order_copy(segment, first, *home, std::nullopt, true);
   if (is_move && layout.is_fittest(first.store, second.store)) return;
   const auto partner = layout.draw_partner(name_, first.store, segment + repairs_, full_);
   if (!partner || (is_move && !layout.is_worth_moving(first.store, second.store, *partner))) return;
-  order_copy(segment, is_move && !layout.is_prompt(first.store) ? second : first, *partner,
+  const bool takes_second =
+      is_move && !layout.is_prompt(first.store) && !layout.is_away(second.store);
+  order_copy(segment, takes_second ? second : first, *partner,
              is_move ? std::optional(second.store) : std::nullopt);
 }
 

@@ -49,7 +49,8 @@ std::optional<StoreId> Registrar::holder_of_base(std::uint32_t segment) {
   const StoreId member = copies[0].store;
   if (listed(member, segment) == 0 || list_.segments[segment].size != size) return std::nullopt;
   const Copy& other = list_.segments[segment].other_than(member);
-  return other.survives(post_) ? std::optional(other.store) : std::nullopt;
+  const bool is_there = other.survives(post_) && !post_.layout.is_away(other.store);
+  return is_there ? std::optional(other.store) : std::nullopt;
 }
 
 // The usual one, or else one that is as far from the first copy and may have memory.
@@ -65,7 +66,7 @@ std::optional<StoreId> Registrar::partner_with_room(StoreId first, std::uint32_t
 // Orders the segment's next copy, if it lacks one. Returns false if that has ended the save.
 bool Registrar::place_copy(std::uint32_t segment) {
   auto& [first, second] = next_.segments[segment].copies;
-  if (!first.survives(post_)) {
+  if (!first.survives(post_) || post_.layout.is_away(first.store)) {
     start_save_again(0s);
     return false;
   }
@@ -128,10 +129,7 @@ void Registrar::lack_memory() {
 
 // Its drafts go first, as they would at a successor.
 void Registrar::start_save_again(Time wait) {
-  queue_.push_front(std::exchange(serving_, 0));
-  awaited_.clear();
-  next_ = {};
-  phase_ = Phase::kIdle;
+  put_call_back();
   waits_for_review_ = true;
   review_at_ = std::min(review_at_.value_or(Time::max()), post_.now + wait);
 }

@@ -32,10 +32,15 @@ void CheckpointStore::rank_ended() { calls_.end_all(); }
 void CheckpointStore::receive(StoreId from, Bytes body) {
   const auto envelope = wire::take<Envelope>(body);
   if (!envelope || !post_.layout.has(from) || post_.failed(from)) return;
-  post_.layout.hear_term(envelope->name, envelope->term);
+  post_.layout.set_seat_changes(envelope->seat_changes);
+  const bool is_sound = envelope->seat_changes <= post_.layout.seat_changes();
+  if (is_sound) post_.layout.hear_term(envelope->name, envelope->term);
   spread_news();
-  if (expelled()) return;
-  if (envelope->term == post_.term(envelope->name) || !ends_with_term(envelope->topic)) {
+  if (expelled() || !is_sound) return;
+  const bool is_for_old_seat = envelope->topic == Topic::kReplica &&
+                               post_.layout.was_aside_since(post_.self, envelope->seat_changes);
+  const bool is_current = envelope->term == post_.term(envelope->name) && !is_for_old_seat;
+  if (is_current || !ends_with_term(envelope->topic)) {
     dispatch(from, *envelope, body);
   } else {
     post_.send(from, envelope->name, Outdated{});
@@ -61,7 +66,8 @@ void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes bod
   on<Result>(envelope, body, [&](const Result& result, Bytes) { calls_.receive(result); });
 
   const auto to_cataloguer = [&](const auto& note, Bytes) {
-    if (post_.disk != nullptr && post_.cataloguer(note.term) == post_.self) {
+    if (post_.disk != nullptr && post_.cataloguer(note.term) == post_.self &&
+        !post_.layout.is_vacant_in_line({}, note.term)) {
       cataloguer(note.term).receive(name, note);
     }
   };
@@ -90,7 +96,8 @@ void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes bod
 
 // Whoever names a term has heard that the earlier cataloguers have failed.
 Cataloguer& CheckpointStore::cataloguer(std::uint32_t term) {
-  return cataloguer_ ? *cataloguer_ : cataloguer_.emplace(post_, term);
+  if (!cataloguer_) cataloguer_ = std::make_unique<Cataloguer>(post_, term);
+  return *cataloguer_;
 }
 
 void CheckpointStore::machine_changed(MachineId machine, MachineState state, Readiness readiness) {
@@ -106,15 +113,28 @@ bool CheckpointStore::is_drained() const {
 
 void CheckpointStore::spread_news() {
   if (!post_.layout.take_news() || expelled()) return;
+  const std::uint32_t followed = std::exchange(seat_changes_, post_.layout.seat_changes());
+  if (followed != seat_changes_ && post_.layout.was_aside_since(post_.self, followed)) leave_seat();
   calls_.machines_changed();
   copies_.machines_changed();
   notices_.machines_changed();
   // The last one may have been expelled, and still be writing.
   const std::uint32_t term = post_.cataloguer_term();
-  if (post_.disk != nullptr && post_.cataloguer(term) == post_.self) cataloguer(term);
+  if (post_.disk != nullptr && post_.cataloguer(term) == post_.self &&
+      !post_.layout.is_aside(post_.self)) {
+    cataloguer(term);
+  }
   for (auto& [name, registrar] : registrars_) registrar.machines_changed();
   review_names();
   tick();
+}
+
+// The others have gone on as if this machine's lists were lost.
+void CheckpointStore::leave_seat() {
+  for (auto& [name, registrar] : registrars_) registrar.give_up_list();
+  registrars_.clear();
+  for (std::set<Name>* names : {&due_, &moving_, &endangered_}) names->clear();
+  if (cataloguer_) former_cataloguers_.emplace_back(std::move(cataloguer_))->resign();
 }
 
 void CheckpointStore::review_names() {

@@ -27,11 +27,14 @@ class CheckpointStore {
 
   // From another store, or from itself.
   void receive(StoreId from, Bytes body);
-  // Any number of these two must be followed by spread_news().
+  // Any number of these must be followed by spread_news().
   void machine_changed(MachineId machine, MachineState state, Readiness readiness);
-  void set_established(std::uint32_t machines) { post_.layout.set_established(machines); }
+  void set_seat_changes(std::uint32_t count) { post_.layout.set_seat_changes(count); }
+  void set_established(std::uint32_t seats) { post_.layout.set_established(seats); }
   void spread_news();
   void write_off(MachineId machine) { post_.layout.write_off(machine); }
+  void write_off_seat_changes(std::uint32_t count) { post_.layout.write_off_seat_changes(count); }
+  bool is_in_use() const { return !registrars_.empty() || !calls_.empty(); }
   // Since the last news, some list here has yet to reach those that are now to hold it, or some
   // copy to be claimed by its new registrar.
   bool is_moving_lists() const {
@@ -57,6 +60,7 @@ class CheckpointStore {
   bool expelled() const { return post_.failed(post_.self); }
   void dispatch(StoreId from, const Envelope& envelope, Bytes body);
   Cataloguer& cataloguer(std::uint32_t term);
+  void leave_seat();
   void advance(Registrars::iterator registrar);
 
   Post post_;
@@ -68,7 +72,9 @@ class CheckpointStore {
   std::set<Name> due_;  // at the next tick
   std::set<Name> moving_;
   std::set<Name> endangered_;
-  std::optional<Cataloguer> cataloguer_;
+  std::unique_ptr<Cataloguer> cataloguer_;
+  std::vector<std::unique_ptr<Cataloguer>> former_cataloguers_;  // the disk may yet call them
+  std::uint32_t seat_changes_ = 0;                               // that it has followed
 };
 
 }  // namespace tidelock::protocol::checkpoint

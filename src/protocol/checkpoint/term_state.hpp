@@ -94,6 +94,10 @@ class TermState {
   std::deque<CallId> queue_;  // those that every member has joined
   CallId serving_ = 0;
 
+  std::uint32_t seat_changes_ = 0;  // that it has followed
+  std::optional<MachineId> away_;   // likewise
+  std::vector<CallId> parked_;      // they have members there, and hold up no others
+
   Phase phase_ = Phase::kIdle;
   Outcome refusal_{};
   Serial round_ = 0;

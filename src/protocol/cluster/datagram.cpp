@@ -19,7 +19,7 @@ concept Scalar = std::is_integral_v<T> || std::is_enum_v<T>;
 
 void fields(auto& io, Is<Heartbeat> auto& s) {
   io(s.clock_ns, s.echo, s.wants_reply, s.view, s.news_received, s.news_digest, s.ages,
-     s.news_logged, s.full);
+     s.news_logged, s.full, s.lists_rested);
 }
 void fields(auto& io, Is<WorldId> auto& s) { io(s); }
 void fields(auto& io, Is<MachineId> auto& s) { io(s); }
@@ -31,8 +31,9 @@ void fields(auto& io, Is<Admission> auto& s) {
 void fields(auto& io, Is<mirror::Placement> auto& s) {
   io(s.name, s.version, s.fate, s.use, s.holders);
 }
+void fields(auto& io, Is<SeatWish> auto& s) { io(s.follows, s.machine); }
 void fields(auto& io, Is<WorldChanges> auto& s) {
-  io(s.starts, s.ends, s.admissions, s.joins, s.retirements, s.placements);
+  io(s.starts, s.ends, s.admissions, s.joins, s.retirements, s.placements, s.seats);
 }
 void fields(auto& io, Is<RankRun> auto& s) { io(s.first, s.count); }
 void fields(auto& io, Is<WorldOrder> auto& s) { io(s.asker, s.like, s.commands); }
@@ -361,6 +362,7 @@ void WorldChanges::merge(const WorldChanges& other) {
     bytes += more;
     list.push_back(change);
   };
+  if (seats.empty() && !other.seats.empty()) add(seats, other.seats.front());
   for (const mirror::Placement& each : other.placements) {
     const auto is_rival = [&](const auto& own) {
       return own.name == each.name && own.version == each.version;

@@ -43,6 +43,8 @@ struct Heartbeat {
   std::vector<std::uint8_t> ages;  // for each machine, the beats since it was last known to work
   std::uint32_t news_logged = 0;   // the length of the sender's own log
   MachineSet full;                 // those whose paths were, as of their ages: see PathLoad
+  // The last Gossip::turnover() after which all the sender's lists had reached their holders.
+  std::uint32_t lists_rested = 0;
 };
 
 // The end of a world other than the first: each of its ranks has ended, or its machine is final.
@@ -60,6 +62,12 @@ struct Admission {
   MachineEntry entry;
 };
 
+// A SeatChange that is yet to be made.
+struct SeatWish {
+  std::uint32_t follows = 0;  // it counts only after exactly so many others
+  MachineId machine = 0;
+};
+
 // What one view changes in the Directory, or what a machine wishes that one would.
 struct WorldChanges {
   // Whether a datagram can hold it.
@@ -71,11 +79,13 @@ struct WorldChanges {
   std::vector<MachineId> joins;       // machines that were added earlier, and now get their votes
   std::vector<MachineId> retirements;
   std::vector<mirror::Placement> placements;
+  std::vector<SeatWish> seats;  // at most one
 
   bool empty() const { return ends.empty() && !are_urgent(); }
   // Only one machine wishes for these, so it does not leave the ballot to others.
   bool are_urgent() const {
-    return extend_job() || !joins.empty() || !retirements.empty() || !placements.empty();
+    return extend_job() || !joins.empty() || !retirements.empty() || !placements.empty() ||
+           !seats.empty();
   }
   bool extend_job() const { return !starts.empty() || !admissions.empty(); }
   bool has_start(std::uint64_t token) const;
@@ -112,7 +122,7 @@ struct Recap {
   Rank ranks = 0;            // likewise
   WorldChanges changes;
   std::uint32_t view = 0;      // of the amendment
-  std::uint32_t machines = 0;  // that there were before it
+  std::uint32_t machines = 0;  // that there were before it, or at a change of seats
   std::vector<std::byte> amendment;
 };
 
@@ -129,7 +139,7 @@ struct NewsItem {
     kWorld,       // subject: a world other than the first
     kSlow,        // subject: the machine; detail: a Slowness, which may be none
     kDraining,    // subject: the machine; version: odd while it is
-    kEstablished,  // subject: a machine that has joined, and so all before it
+    kEstablished,  // subject: a machine, and so all before it; version: and so many returns
     kEvicted,      // subject: a rank that its machine is to kill; detail: the machine that asks
     kLeft,         // subject: a rank that has ended without failing, while its world has not
     kClosed,       // subject: a machine that is about to be ended, and takes no more ranks

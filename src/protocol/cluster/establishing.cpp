@@ -1,6 +1,7 @@
-// A machine that has joined is established once it has been given the list of every checkpoint
-// whose registrar it is to be. A machine joins a round only when its stores have passed their lists
-// on as far as they know to. So a few rounds in which no machine comes or goes prove that.
+// A machine that has joined, or returned to a new seat, is established once it has been given the
+// list of every checkpoint whose registrar it is to be. A machine joins a round only when its
+// stores have passed their lists on as far as they know to. So a few rounds in which no machine
+// comes or goes prove that.
 //
 // They also prove that every list which was lost with the failed machines has been made again, if
 // it had a copy left. Those failures are then written off, and no call need look for such copies.
@@ -9,32 +10,53 @@
 
 namespace tidelock::protocol::cluster {
 
-// Machines are established in the order of their ids.
-MachineId Gossip::to_be_established() const {
-  MachineId end = established_;
-  for (MachineId next = end; next < directory_.machines(); ++next) {
+// Seats are established in the order in which they were given.
+Gossip::Seats Gossip::to_be_established() const {
+  Seats end = established_;
+  MachineId next = end.machines;
+  for (; next < directory_.machines(); ++next) {
     if (roster_.final()[next]) continue;
     if (!directory_.has_joined(next)) break;
-    end = next + 1;
+    end.machines = next + 1;
+  }
+  for (std::uint32_t index = directory_.seat_changes(); index-- > 0;) {
+    const SeatChange& change = directory_.seat_change(index);
+    if (change.returns <= end.returns) break;
+    if (change.machines <= next) return {std::max(end.machines, change.machines), change.returns};
   }
   return end;
 }
 
-// Fewer failures cannot have taken a whole list.
+// The machines that have failed or changed seats since the last were written off.
+MachineSet Gossip::recent_losses() const {
+  MachineSet lost = written_off_;
+  lost.resize(roster_.final().size());
+  lost = roster_.final() - lost;
+  for (std::uint32_t index = written_off_changes_; index < directory_.seat_changes(); ++index)
+    lost.set(directory_.seat_change(index).machine);
+  return lost;
+}
+
+// A few losses call for no census, but they may keep a machine from being set aside.
 bool Gossip::wants_calm_rounds() const {
   return to_be_established() > established_ ||
-         roster_.final().count() > written_off_ + checkpoint::Layout::kSuccessors;
+         recent_losses().count() > (has_checkpoints_ ? 0 : checkpoint::Layout::kSuccessors);
 }
 
 void Gossip::count_calm_round(Time now) {
-  const MachineId end = to_be_established();
-  const std::array<std::size_t, 4> known{directory_.machines(), roster_.final().count(),
-                                         established_, end};
+  const Seats end = to_be_established();
+  const std::array<std::size_t, 6> known{directory_.machines(),     roster_.final().count(),
+                                         directory_.seat_changes(), established_.machines,
+                                         established_.returns,      end.machines};
   calm_rounds_ = std::exchange(known_in_round_, known) == known ? calm_rounds_ + 1 : 1;
   if (calm_rounds_ < kRoundsToSpread) return;
-  if (end > established_) learn({NewsItem::Kind::kEstablished, end - 1}, now);
-  const std::size_t failed = roster_.final().count();
-  if (std::exchange(written_off_, failed) != failed) owner_.write_off_failures();
+  if (end > established_)
+    learn({NewsItem::Kind::kEstablished, end.machines - 1, 0, end.returns}, now);
+  if (recent_losses().none()) return;
+  written_off_ = roster_.final();
+  lists_rested_.clear();
+  written_off_changes_ = directory_.seat_changes();
+  owner_.write_off_failures();
 }
 
 }  // namespace tidelock::protocol::cluster

@@ -113,6 +113,8 @@ void Gossip::receive_parting(const Parting& parting, Time now) {
 void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now) {
   const Time clock_before = detector_.shared_clock(now);
   detector_.receive(from, heartbeat, now);
+  if (heartbeat.lists_rested != 0 && heartbeat.lists_rested >= turnover())
+    lists_rested_[from] = heartbeat.lists_rested;
   // An overloaded machine may run for too short a time to wait for any heartbeat's turn.
   const bool has_slept = detector_.shared_clock(now) - clock_before > timing::kLinkLimit;
   if (has_slept || (detector_.silent()[from] && now >= next_quick_reply_)) {
@@ -154,7 +156,7 @@ void Gossip::learn(const NewsItem& item, Time now) {
     if (health_.apply(item)) owner_.health_changed(item.subject);
     forget_news();
   } else if (item.kind == NewsItem::Kind::kEstablished) {
-    established_ = item.subject + 1;
+    established_ = {item.subject + 1, item.version};
     forget_news();
     owner_.heard(item);
   } else {
@@ -188,7 +190,8 @@ void Gossip::spread_vote() {
   flood({.ballot = ballot});
   const MachineId proposer = Views::proposer(ballot);
   const bool frees_slots = !ballot.changes.ends.empty() && ballot.changes.ends[0].attempt;
-  const bool is_awaited = !ballot.changes.starts.empty() || !ballot.changes.placements.empty();
+  const bool is_awaited = !ballot.changes.starts.empty() || !ballot.changes.placements.empty() ||
+                          !ballot.changes.seats.empty();
   if ((is_awaited || frees_slots) && proposer != self_ &&
       std::ranges::count(overlay_.links(), proposer) == 0) {
     send(proposer, {.ballot = ballot});
@@ -223,6 +226,7 @@ void Gossip::follow_own_removal() {
 
 void Gossip::record(const View& entered, Time now) {
   wishes().retirements.clear();
+  wishes().seats.clear();
   retirement_.was_wished = false;
   if (!entered.changes.empty()) {
     ++amendments_made_;
@@ -266,6 +270,7 @@ void Gossip::wish_end(const WorldEnd& end, Time now) {
 
 // Every machine comes to wish for a world's end, so that is left to the lowest at first.
 void Gossip::propose(Time now) {
+  wish_for_seats(now);
   const bool is_calm = !views_.ballot() && roster_.live() == views_.members() &&
                        stalls_.involved(roster_.final(), now).none() && roster_.resigned().none();
   if ((is_calm && wishes().empty()) || roster_.has_resigned() || is_expelled()) return;
@@ -311,6 +316,7 @@ void Gossip::send_heartbeat(const Overlay::Contact& turn, Time now) {
                     .progress = owner_.progress};
   detector_.describe(*datagram.heartbeat, turn.to, now);
   news_.describe(*datagram.heartbeat, turn.to);
+  datagram.heartbeat->lists_rested = own_lists_rested_;
   if (datagram.ballot && !datagram.ballot->changes.empty()) {  // they may fill a packet
     send(turn.to, {.ballot = std::exchange(datagram.ballot, std::nullopt)});
   }

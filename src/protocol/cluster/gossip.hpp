@@ -1,7 +1,7 @@
 // Everything that keeps a running job's machines informed of each other: heartbeats, news and
 // ballots. The end of the job is left to its owner. joining.cpp and establishing.cpp have the part
-// for machines that join, and retiring.cpp that for one which retires. kept_news.cpp says which
-// news stays.
+// for machines that join, retiring.cpp that for one which retires, and absences.cpp that for one
+// which is set aside. kept_news.cpp says which news stays.
 #pragma once
 
 #include <deque>
@@ -79,6 +79,13 @@ class Gossip {
   void catch_up(MachineId from, const Datagram& datagram, Time now);
   void wish_to_join() { wishes().joins = {self_}; }
 
+  // From now on, this machine asks for a silent one to be set aside.
+  void note_checkpoints() { has_checkpoints_ = true; }
+  // Counts the joins, failures and changes of seats, each of which moves lists.
+  std::uint32_t turnover() const;
+  bool may_be_moving_lists() const { return own_lists_rested_ != turnover(); }
+  void note_lists_rested(std::uint32_t after) { own_lists_rested_ = after; }
+
   // Holds until the next call or view.
   void wish_to_retire(bool wanted);
   bool may_retire_in_next_view() const { return retirement_.was_wished; }
@@ -114,6 +121,14 @@ class Gossip {
     int rounds = 0;
   };
 
+  // The first so many of each.
+  struct Seats {
+    MachineId machines = 0;
+    std::uint32_t returns = 0;
+
+    auto operator<=>(const Seats&) const = default;
+  };
+
   void receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now);
   void receive_parting(const Parting& parting, Time now);
   void receive_from_parted(MachineId from, const Datagram& datagram, Time now);
@@ -144,7 +159,12 @@ class Gossip {
   void receive_round(MachineId from, const Round& round);
   void spread_round(MachineId to);
   void send_round(MachineId to);
-  MachineId to_be_established() const;
+  bool may_change_seat(const SeatWish& wish) const;
+  void change_seat(MachineId machine, Time now);
+  void wish_for_seats(Time now);
+  bool may_have_only_list(MachineId machine) const;
+  MachineSet recent_losses() const;
+  Seats to_be_established() const;
   bool wants_calm_rounds() const;
   void count_calm_round(Time now);
 
@@ -160,10 +180,15 @@ class Gossip {
   Doubts doubts_{self_, detector_, views_, roster_};
   News news_;
   Rounds rounds_{self_};
-  MachineId established_ = static_cast<MachineId>(directory_.start().machines.size());  // so many
-  std::array<std::size_t, 4> known_in_round_{};  // of machines, in the last that it joined
+  Seats established_{static_cast<MachineId>(directory_.start().machines.size())};
+  std::array<std::size_t, 6> known_in_round_{};  // of machines, in the last that it joined
   int calm_rounds_ = 0;                          // in a row in which that was the same
-  std::size_t written_off_ = 0;                  // failures
+  MachineSet written_off_;
+  std::uint32_t written_off_changes_ = 0;  // of seats
+  bool has_checkpoints_ = false;
+  std::uint32_t own_lists_rested_ = 0;  // see Heartbeat
+  std::map<MachineId, std::uint32_t> lists_rested_;
+  std::pair<MachineId, Time> last_return_{self_, Time{}};
   std::uint32_t followed_view_ = 0;
   std::deque<Amendment> amendments_;  // that some member may lack
   std::size_t amendments_made_ = 0;

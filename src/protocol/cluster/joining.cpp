@@ -22,6 +22,9 @@ void Gossip::follow_machine_changes(const WorldChanges& changes, Time now) {
   for (const MachineId machine : changes.retirements) {
     if (machine < members.size() && !members[machine]) directory_.note_retired(machine);
   }
+  for (const SeatWish& wish : changes.seats) {
+    if (may_change_seat(wish)) change_seat(wish.machine, now);
+  }
 }
 
 void Gossip::grow(Time now) {
@@ -53,6 +56,10 @@ Welcome Gossip::welcome(MachineId machine, const std::vector<Recap>& history) {
       add_recap({.changes = std::exchange(changes, {})});
   }
   add_recap({.changes = changes});
+  for (std::uint32_t index = 0; index < directory_.seat_changes(); ++index) {
+    const SeatChange& change = directory_.seat_change(index);
+    add_recap({.changes = {.seats = {{index, change.machine}}}, .machines = change.machines});
+  }
   std::ranges::for_each(history, add_recap);
   for (const Amendment& each : amendments_)
     add_recap({.view = each.view, .machines = each.machines, .amendment = each.payload});
@@ -71,6 +78,8 @@ void Gossip::catch_up(const Recap& recap, Time now) {
   }
   for (const MachineId machine : recap.changes.joins) directory_.note_joined(machine);
   for (const MachineId machine : recap.changes.retirements) directory_.note_retired(machine);
+  for (const SeatWish& each : recap.changes.seats)
+    directory_.change_seat(each.machine, recap.machines);
   directory_.skip_to(WorldId{recap.worlds}, recap.ranks);
   owner_.entered(recap.changes);
 }

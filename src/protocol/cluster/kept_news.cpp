@@ -12,7 +12,8 @@ WorldId Gossip::family_of(const NewsItem& item) const {
 
 bool Gossip::is_obsolete(const NewsItem& item) const {
   if (health::Account::takes(item)) return health_.is_superseded(item);
-  if (item.kind == NewsItem::Kind::kEstablished) return item.subject + 1 < established_;
+  if (item.kind == NewsItem::Kind::kEstablished)
+    return Seats{item.subject + 1, item.version} < established_;
   if (item.kind == NewsItem::Kind::kWorld) return directory_.world(WorldId{item.subject}).has_ended;
   if (item.kind == NewsItem::Kind::kEvicted || item.kind == NewsItem::Kind::kLeft ||
       item.kind == NewsItem::Kind::kUnannounced) {

@@ -21,8 +21,7 @@ struct Membership::Parts {
                 .entered = [this](const WorldChanges& changes) { entered(changes); },
                 .amended = [this](Bytes bytes, std::size_t before) { amended(bytes, before); },
                 .add_machine = [this](const Admission& admission) { add_machine(admission); },
-                .write_off_failures =
-                    [this] { calls.emplace_back([this] { host.write_off_failures(); }); },
+                .write_off_failures = [this] { write_off_failures(); },
                 .progress = first.judge.progress()},
                now),
         later(directory, self, gossip, first.judge, chronicle, host, calls),
@@ -52,7 +51,14 @@ struct Membership::Parts {
       });
       if (chronicle.placed(decided)) calls.emplace_back([=, this] { host.placed(decided); });
     }
+    for (; seat_changes < directory.seat_changes(); ++seat_changes)
+      calls.emplace_back([this, index = seat_changes] { host.seat_changed(index); });
     later.enter(changes);
+  }
+
+  void write_off_failures() {
+    calls.emplace_back(
+        [this, known = directory.seat_changes()] { host.write_off_failures(known); });
   }
 
   void add_machine(const Admission& admission) {
@@ -101,7 +107,7 @@ struct Membership::Parts {
     if (item.kind == NewsItem::Kind::kClosed) return later.close_slots(item.subject);
     if (item.kind == NewsItem::Kind::kLeft) return later.rank_left(item.subject);
     if (item.kind == NewsItem::Kind::kEstablished) {
-      calls.emplace_back([=, this] { host.machine_established(item.subject); });
+      calls.emplace_back([=, this] { host.machine_established(item.subject, item.version); });
       return;
     }
     if (item.kind == NewsItem::Kind::kUnannounced) {
@@ -171,6 +177,7 @@ struct Membership::Parts {
   LaterWorlds later;
   Termination termination;
 
+  std::uint32_t seat_changes = 0;  // that the host has been told of
   bool is_retiring = false;
   bool is_calling = false;
   bool told_finalized = false;
@@ -227,6 +234,11 @@ void Membership::tick(Time now) {
                                   !parts_->gossip.wishes().extend_job());
     parts_->gossip.tick(now);
     parts_->later.tick(now);
+    if (parts_->gossip.may_be_moving_lists()) {
+      parts_->calls.emplace_back([this, turnover = parts_->gossip.turnover()] {
+        parts_->host.lists_questioned(turnover);
+      });
+    }
     if (parts_->gossip.take_turn_in_round(now))
       parts_->calls.emplace_back([this] { parts_->host.round_due(); });
   } else if (parts_->termination.is_watching()) {
@@ -508,6 +520,12 @@ void Membership::set_retiring(bool retiring) { parts_->is_retiring = retiring; }
 void Membership::request_world(const WorldRequest& request, Time now) {
   parts_->later.request(request, now);
   parts_->settle(now);
+}
+
+void Membership::note_checkpoints(Time /*now*/) { parts_->gossip.note_checkpoints(); }
+
+void Membership::note_lists_rested(std::uint32_t turnover, Time /*now*/) {
+  parts_->gossip.note_lists_rested(turnover);
 }
 
 void Membership::close_slots(Time now) {

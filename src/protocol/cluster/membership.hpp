@@ -162,9 +162,14 @@ class Membership {
     // in a welcome.
     virtual void machine_added(MachineId /*machine*/, std::uint64_t /*token*/) {}
     virtual void machine_joined(MachineId /*machine*/) {}
-    // So are all before it: see cluster/establishing.cpp.
-    virtual void machine_established(MachineId /*machine*/) {}
-    virtual void write_off_failures() {}  // all that it has been told of: likewise
+    // So are all before it, and so many returns: see cluster/establishing.cpp.
+    virtual void machine_established(MachineId /*machine*/, std::uint32_t /*returns*/) {}
+    // Likewise for all the failures that it has been told of, and so many changes of seats.
+    virtual void write_off_failures(std::uint32_t /*seat_changes*/) {}
+    // Asks for note_lists_rested(), if the stores have followed all that it has been told of.
+    virtual void lists_questioned(std::uint32_t /*turnover*/) {}
+    // That one of the directory's. It comes after amendment_made().
+    virtual void seat_changed(std::uint32_t /*index*/) {}
     virtual void admission_refused(std::uint64_t /*token*/, const std::string& /*why*/) {}
 
    protected:
@@ -276,6 +281,9 @@ class Membership {
   // No request will choose this machine any more.
   void close_slots(Time now);
   // These replace this machine's earlier wishes, though a ballot may still have one of those.
+  // A store here is in use, and may come to wait for a silent machine: see cluster/absences.cpp.
+  void note_checkpoints(Time now);
+  void note_lists_rested(std::uint32_t turnover, Time now);
   void wish_placements(const std::vector<mirror::Placement>& placements, Time now);
 
   // Asks for a machine to be added. Unless the job ends first, that happens or is refused. A

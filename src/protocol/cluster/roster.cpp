@@ -133,7 +133,7 @@ Views::Opinion Roster::opinion(Time now) const {
   MachineSet lower = opinion.live - resigned_;
   lower.resize(self_);
   opinion.deference = static_cast<int>(std::bit_width(lower.count())) * views_.patience();
-  if (has_majority() && *majority_since_ <= now - opinion.deference - timing::kNewMajorityWait) {
+  if (has_had_majority(now - opinion.deference)) {
     // The first complaint must wait for the trials, which show the end that is at fault.
     const Time age = std::max(expel_after_, timing::kPairBound) + opinion.deference;
     opinion.overdue = silent_for(expel_after_ + opinion.deference, now) |

@@ -28,6 +28,10 @@ class Roster {
   MachineSet reachable() const { return live() - unreachable_; }
   Time expel_after() const { return expel_after_; }
   bool has_majority() const { return majority_since_.has_value(); }
+  // For long enough that those who are still silent are not merely the next to return.
+  bool has_had_majority(Time now) const {
+    return has_majority() && *majority_since_ <= now - timing::kNewMajorityWait;
+  }
 
   void grow(std::size_t machines) {
     resize_all(machines, states_, final_, crashed_, unreachable_, cut_off_, resigned_,

@@ -165,11 +165,15 @@ void CheckpointStores::bring_up_to_date(Local& held) {
     note(static_cast<MachineId>(held.machines++));
   held.changes = changes_;
   const std::uint32_t established = established_;
+  const std::uint32_t seat_changes = seat_changes_;
+  const std::uint32_t written_off_changes = written_off_changes_;
   lock.unlock();
   for (const auto& [machine, readiness] : changed) {
     held.store.machine_changed(machine, context_.state(machine), readiness);
   }
   for (const MachineId machine : written_off) held.store.write_off(machine);
+  held.store.set_seat_changes(seat_changes);
+  held.store.write_off_seat_changes(written_off_changes);
   held.store.set_established(established);
   held.store.spread_news();
 }
@@ -186,6 +190,7 @@ void CheckpointStores::with_store(Turn& turn, SlotId slot, const Action& action)
   action(held.store);
   if (was_saving_behind)
     pacer_->note_work(held.caller.value(), context_.clock.now().running - turn.now.running);
+  if (!have_been_used_ && held.store.is_in_use()) have_been_used_ = true;
   held.is_drained.store(held.store.is_drained(), std::memory_order_relaxed);
   held.followed = held.store.is_moving_lists() ? 0 : held.changes;
   turn.stop_writing();
@@ -360,15 +365,16 @@ void CheckpointStores::mark(std::set<MachineId>& marked, MachineId machine, bool
   machine_changed(machine);
 }
 
-void CheckpointStores::set_established(MachineId last) {
+void CheckpointStores::set_count(std::uint32_t& count, std::uint32_t value) {
   {
     const std::lock_guard lock(mutex_);
-    established_ = last + 1;
+    if (std::exchange(count, value) == value) return;
   }
-  machine_changed(last);
+  machine_changed(context_.self);
 }
 
-void CheckpointStores::write_off_failures() {
+void CheckpointStores::write_off_failures(std::uint32_t seat_changes) {
+  set_count(written_off_changes_, seat_changes);
   for (MachineId machine = 0; machine < context_.directory.machines(); ++machine) {
     if (is_final(context_.state(machine))) mark(written_off_, machine, true);
   }
@@ -389,11 +395,13 @@ void CheckpointStores::when_lists_rest(std::function<void()> action) {
   check_lists();
 }
 
+bool CheckpointStores::are_lists_at_rest() {
+  return std::ranges::all_of(
+      by_slot_, [&](const Local* held) { return held == nullptr || held->followed == changes_; });
+}
+
 void CheckpointStores::check_lists() {
-  const auto rests = [&](const Local* held) {
-    return held == nullptr || held->followed == changes_;
-  };
-  if (awaiting_lists_ && std::ranges::all_of(by_slot_, rests)) std::exchange(awaiting_lists_, {})();
+  if (awaiting_lists_ && are_lists_at_rest()) std::exchange(awaiting_lists_, {})();
 }
 
 bool CheckpointStores::is_drained() {

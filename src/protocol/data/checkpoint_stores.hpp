@@ -55,16 +55,21 @@ class CheckpointStores {
   void describe(Turn& turn, Snapshot& snapshot);
   // Whether a list here has a segment with one copy left. It waits for each store.
   bool knows_of_repairs(Turn& turn);
+  // True once, after some store has had a call or a list. For the thread that ticks.
+  bool take_first_use() { return have_been_used_ && !std::exchange(is_use_told_, true); }
   checkpoint::Pacer& pacer() { return *pacer_; }
 
   // These leave the work to the workers, so that the control plane waits for no store's slice.
   void machine_changed(MachineId machine);  // after the data path has been told
   void set_draining(MachineId machine, bool draining) { mark(draining_, machine, draining); }
   void set_slow(MachineId machine, bool slow) { mark(slow_, machine, slow); }
-  void set_established(MachineId last);  // and all before it: see checkpoint::Line
-  void write_off_failures();             // all that the data path has been told of
-  // Calls it now or in a tick, once every list here is held by those that the news so far calls
-  // for.
+  void set_established(std::uint32_t seats) { set_count(established_, seats); }
+  void set_seat_changes(std::uint32_t count) { set_count(seat_changes_, count); }
+  // All that the data path has been told of, and so many changes of seats.
+  void write_off_failures(std::uint32_t seat_changes);
+  // Every list here is held by those that the news so far calls for.
+  bool are_lists_at_rest();
+  // Calls it now or in a tick, once they are.
   void when_lists_rest(std::function<void()> action);
   void review_names();  // a member of an ensemble is done, and its checkpoints go
   void tick();
@@ -92,6 +97,7 @@ class CheckpointStores {
   checkpoint::MemberSaves* members() const;  // null outside an ensemble
   void check_lists();
   void tick_pool();
+  void set_count(std::uint32_t& count, std::uint32_t value);
   void mark(std::set<MachineId>& marked, MachineId machine, bool is_marked);
   std::byte* mail(Turn& turn, const wire::Header& header);
 
@@ -109,6 +115,8 @@ class CheckpointStores {
   const std::unique_ptr<checkpoint::Pacer> pacer_;
   Time pool_tick_at_{};
 
+  std::atomic<bool> have_been_used_ = false;
+  bool is_use_told_ = false;
   std::atomic<std::uint64_t> last_question_ = 0;
   std::atomic<std::uint64_t> settled_question_ = 0;
   std::size_t machines_;  // at the last tick
@@ -123,7 +131,9 @@ class CheckpointStores {
   std::set<MachineId> draining_;
   std::set<MachineId> slow_;
   std::set<MachineId> written_off_;
-  std::uint32_t established_ = 0;  // machines
+  std::uint32_t established_ = 0;  // seats
+  std::uint32_t seat_changes_ = 0;
+  std::uint32_t written_off_changes_ = 0;  // of those
 };
 
 }  // namespace tidelock::protocol

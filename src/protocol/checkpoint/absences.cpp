@@ -1,0 +1,84 @@
+// How a registrar does without the machine that the job has set aside. For lists that has failed.
+// Its copies still count, but while it is away they are made again elsewhere, and no round waits
+// for it to settle or doubt them. A census does not take its word for what it held before.
+#include "protocol/checkpoint/registrar.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+using Verb = Order::Verb;
+
+void Registrar::follow_absences() {
+  const Layout& layout = post_.layout;
+  const std::uint32_t followed = std::exchange(seat_changes_, layout.seat_changes());
+  if (followed != seat_changes_) {
+    for (std::set<StoreId>* stores : {&successors_, &surplus_, &behind_, &unsent_, &known_})
+      std::erase_if(*stores, [&](StoreId each) { return layout.was_aside_since(each, followed); });
+  }
+  const std::optional<MachineId> before = std::exchange(away_, layout.away());
+  if (before == away_) return;
+  if (is_writing_at(before) || is_writing_at(away_)) asked_.reset();
+  if (before) follow_return(*before);
+  if (phase_ != Phase::kRepairing && phase_ != Phase::kSaving) return;
+  std::erase_if(awaited_, [&](const auto& each) {
+    if (each.second.verb != Verb::kCopy || each.second.source.machine != away_) return false;
+    next_.segments[each.first.second].copies[1] = {};
+    return true;
+  });
+}
+
+// Or its failure. A copy there may have yet to settle, and is no base for a save until then.
+void Registrar::follow_return(MachineId machine) {
+  queue_.insert(queue_.begin(), parked_.begin(), parked_.end());
+  parked_.clear();
+  ahead_of_repair_ = 0;
+  for (const Holder& holder : holders()) {
+    if (holder.first.machine != machine) continue;
+    unsettled_.insert(holder);
+    if (phase_ == Phase::kSaving) put_call_back();
+  }
+}
+
+// It starts again, as it would at a successor.
+void Registrar::put_call_back() {
+  queue_.push_front(serving_);
+  ahead_of_repair_ = 0;
+  stop_serving();
+}
+
+void Registrar::do_without_absentee() {
+  if (!away_) return;
+  const auto needs_it = [&](CallId id) {
+    const auto call = calls_.find(id);
+    if (call == calls_.end()) return false;
+    const auto member = call->second.present.lower_bound({*away_});
+    return member != call->second.present.end() && member->machine == *away_;
+  };
+  const bool needs_members =
+      phase_ == Phase::kSaving || phase_ == Phase::kFetching || phase_ == Phase::kLoading;
+  if (needs_members && needs_it(serving_)) put_call_back();
+  std::erase_if(queue_, [&](CallId id) {
+    if (!needs_it(id)) return false;
+    parked_.push_back(id);
+    if (ahead_of_repair_ == id) ahead_of_repair_ = 0;
+    return true;
+  });
+
+  auto each = awaited_.lower_bound({{*away_}, 0});
+  const auto end = awaited_.lower_bound({{*away_ + 1}, 0});
+  // What it would report could only complete what another has reported.
+  const auto may_prove = [](const auto& found) {
+    return found.second.is_sure != 0 || found.second.drafted != 0;
+  };
+  const bool is_last_to_report =
+      each == awaited_.begin() && end == awaited_.end() && std::ranges::none_of(found_, may_prove);
+  while (each != end) {
+    const Order& order = each->second;
+    const bool is_needless =
+        order.verb == Verb::kDoubt || order.verb == Verb::kWrite || order.verb == Verb::kWriteNow ||
+        (order.verb == Verb::kSettle && (phase_ != Phase::kFetching || order.keep == 0)) ||
+        (order.verb == Verb::kReport && is_last_to_report);
+    each = is_needless ? awaited_.erase(each) : std::next(each);
+  }
+}
+
+}  // namespace tidelock::protocol::checkpoint

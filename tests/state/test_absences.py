@@ -1,0 +1,56 @@
+"""Saves and restores beside a machine that is silent, and is not expelled."""
+
+import pytest
+
+from harness.faults import Job
+
+BOUND = 5
+
+
+class Bystanders(Job):
+    def __init__(self, mpi, home, machines, has_folder=False):
+        self.cue = home / "cue"
+        self.cue.write_text("0")
+        self.rounds = 0
+        options = ["--expel-after", "600"] + has_folder * ["--checkpoint-dir", home / "saves"]
+        shape = {"ranks": machines, "machines": machines, "options": options}
+        super().__init__(mpi, "state/bystanders", f"cue={self.cue}", **shape)
+
+    def longest_call(self, without=()):
+        """Of each other rank, since it was last asked."""
+        self.rounds += 1
+        self.cue.write_text(str(self.rounds))
+        ranks = [rank for rank in self.ranks if rank not in without]
+        lines = self.await_lines(rf"round {self.rounds} took (\S+)", ranks)
+        return max(float(line[2]) for line in lines)
+
+    def finish(self):
+        self.cue.unlink()
+        return self.wait(60)
+
+
+@pytest.mark.parametrize("has_folder", [False, True])
+def test_machines_that_are_silent_in_turn_hold_up_no_other(mpi, tmp_path, has_folder):
+    """Machine 0 begins as the cataloguer."""
+    job = Bystanders(mpi, tmp_path, 3, has_folder)
+    for victim in (0, 1):
+        job.strike("freeze", victim)
+        assert job.longest_call(without=[victim]) < BOUND
+        job.wake("freeze", victim)
+        # The second round begins after every call that had met the silence.
+        job.longest_call()
+        job.longest_call()
+    assert "lost" not in job.finish()
+
+
+def test_a_crash_during_a_silence_loses_no_checkpoint(mpi, tmp_path):
+    """Machines 1 and 3 have the two copies of each other's saves."""
+    job = Bystanders(mpi, tmp_path, 5)
+    job.strike("freeze", 1)
+    assert job.longest_call(without=[1]) < BOUND
+    job.longest_call(without=[1])
+    job.strike("crash", 3)
+    job.longest_call(without=[1, 3])
+    job.wake("freeze", 1)
+    job.longest_call(without=[3])
+    job.finish()
