@@ -12,6 +12,7 @@ void Machine::tick_health() {
   if (is_final(state(self_)) || !monitor_.tick()) return;
   health::Monitor::Surroundings around{
       .neighbours = ask_membership(std::mem_fn(&Membership::lifelines)),
+      .bytes_of_copies = stores_.bytes_moved(),
       .cores = host_.read_cores()};
   std::ranges::copy_if(around.neighbours, std::back_inserter(around.trusted), [&](MachineId id) {
     return state(id) == MachineState::kLive && !health(id).slowness;

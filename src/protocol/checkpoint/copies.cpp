@@ -7,7 +7,7 @@ namespace {
 
 using Verb = Order::Verb;
 
-// What a machine's transfers may have under way together. Other traffic queues behind no more.
+// What a machine's transfers may have under way together, if ranks wait for them.
 constexpr std::size_t kMachineCredit = 8 << 20;
 constexpr std::size_t kLeastCredit = 4 * kPieceBytes;
 constexpr std::size_t kMostCredit = 2 << 20;
@@ -196,7 +196,7 @@ void Copies::machines_changed() {
 
 bool Copies::busy() const {
   return !settling_.empty() || !captures_.empty() ||
-         std::ranges::any_of(outflows_, &Outflow::may_send);
+         std::ranges::any_of(outflows_, std::bind_front(&Copies::may_send, this));
 }
 
 void Copies::work(Effort& allowance) {

@@ -77,12 +77,12 @@ class Copies {
     std::int64_t next = 0;
     std::int64_t credit = 0;
     std::optional<Duty> duty;                // instead of a receiver, to complete a draft
-    const SendQueue::Entry* turn = nullptr;  // if it needs one
+    SendQueue::Entry* turn = nullptr;  // if it needs one
     bool has_begun = false;
     std::int64_t to_come = 0;  // for its first Piece
     Encoder encoder;           // of a window that it passes on
 
-    bool may_send() const { return credit > 0 && (turn == nullptr || turn->may_send); }
+    bool is_paced() const { return turn != nullptr && turn->purpose != SendQueue::Purpose::kRestore; }
   };
 
   struct Capture {
@@ -118,6 +118,8 @@ class Copies {
   Outcome take(const Duty& inflow, std::int64_t offset, const Coded& piece, Effort& allowance);
   void end_inflow(Inflow inflow, Outcome outcome, bool source_failed = false);
   void end_unwanted_inflows();
+  bool may_send(const Outflow& outflow) const;
+  std::byte* send_note(Outflow& outflow, Piece note, std::size_t bytes);
   void give_up_turn(Outflow& outflow);
   bool claim_for(const Name& name, Draft& draft, Memory& window, Effort& allowance);
   void begin_outflow(Outflow& outflow, Slot& slot, Memory* window, Effort& allowance);

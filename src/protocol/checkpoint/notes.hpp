@@ -301,6 +301,7 @@ struct Credit {
   Serial serial = 0;
   std::uint32_t segment = 0;
   std::uint32_t bytes = 0;  // none ends the transfer
+  std::int64_t sent_at = 0;  // as in the last Piece
 };
 
 // Followed by packed Changes, or by the coded bytes of the whole piece at `offset`.
@@ -308,12 +309,14 @@ struct Piece {
   static constexpr Topic kTopic = Topic::kPiece;
   Serial serial = 0;
   std::uint32_t segment = 0;
-  std::uint16_t is_captured = 0;
+  std::uint8_t is_captured = 0;
+  std::uint8_t is_paced = 0;  // so it wants its Credit at once
   std::uint8_t is_whole = 0;
   Code code{};
   std::int64_t offset = 0;
   std::uint64_t checksum = 0;  // of what follows, if that is compressed
   std::int64_t to_come = 0;    // in the first of a large segment: the least that the copy will take
+  std::int64_t sent_at = 0;
 };
 
 struct Last {

@@ -1,13 +1,14 @@
-// Which of a machine's transfers may send. Those that no rank waits for go a few at a time, so that
-// they put little ahead of epochs on the links, and fewer while a restore is sending.
+// Which of a machine's transfers may send. Those that no rank waits for go a few at a time, and
+// fewer while a restore is sending. They share one Throttle, so that they put little ahead of epochs.
 // Any thread may call it.
 #pragma once
 
-#include <atomic>
 #include <list>
+#include <map>
 #include <mutex>
 
 #include "protocol/checkpoint/host.hpp"
+#include "protocol/checkpoint/throttle.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
@@ -19,22 +20,33 @@ class SendQueue {
   // In the order in which they are served. A restore never waits.
   enum class Purpose : std::uint8_t { kRestore, kRepair, kBackgroundSave };
   struct Entry {
-    Entry(Host& its_store, Purpose its_purpose) : store(its_store), purpose(its_purpose) {}
-
-    Host& store;  // is woken at its turn
+    Host& store;  // is woken when it may send again
     const Purpose purpose;
-    std::atomic<bool> may_send = false;
+    const MachineId to;
+    bool has_turn = false;
+    bool is_throttled = false;
+    std::int64_t under_way = 0;
   };
 
   // It lasts until leave().
-  const Entry* enter(Host& store, Purpose purpose);
-  void leave(const Entry* entry);
+  Entry* enter(Host& store, Purpose purpose, MachineId to);
+  void leave(Entry* entry);
+  bool has_turn(const Entry& entry);
+  bool may_send(Entry& entry);
+  void note_sent(Entry& entry, std::int64_t bytes);
+  void note_credit(Entry& entry, std::int64_t bytes, Time round_trip, Time now);
 
  private:
   void admit();
+  bool has_room(const Entry& entry) const;
+  void count(Entry& entry, std::int64_t bytes);
+  void wake_after(MachineId freed);
 
   std::mutex mutex_;
   std::list<Entry> entries_;
+  Throttle throttle_;
+  std::int64_t under_way_ = 0;
+  std::map<MachineId, std::int64_t> under_way_to_;
 };
 
 }  // namespace tidelock::protocol::checkpoint

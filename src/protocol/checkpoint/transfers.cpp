@@ -135,9 +135,9 @@ void Copies::receive(StoreId from, const Name& name, const Piece& piece, Bytes p
     keep_only(slot, slot.settled);
   }
   if (outcome != Outcome::kNone) return end_inflow(inflow, outcome);
-  if (inflow->uncredited < 2 * kPieceBytes) return;
+  if (piece.is_paced == 0 && inflow->uncredited < 2 * kPieceBytes) return;
   post_.send(from, name,
-             Credit{piece.serial, inflow->order.segment, std::exchange(inflow->uncredited, 0)});
+             Credit{piece.serial, inflow->order.segment, std::exchange(inflow->uncredited, 0), piece.sent_at});
 }
 
 // These three return kNone unless the transfer must end.
@@ -237,9 +237,13 @@ void Copies::receive(StoreId from, const Name& name, const Pull& pull) {
   using enum SendQueue::Purpose;
   const bool is_awaited = pull.shape == Shape::kAll || pull.is_awaited != 0;
   const auto purpose = is_save ? kBackgroundSave : is_awaited ? kRestore : kRepair;
-  outflows_.back().turn = post_.host.send_queue().enter(post_.host, purpose);
-  if (purpose == kRepair && !outflows_.back().may_send())
+  outflows_.back().turn = post_.host.send_queue().enter(post_.host, purpose, from.machine);
+  if (purpose == kRepair && !post_.host.send_queue().has_turn(*outflows_.back().turn))
     post_.send(post_.registrar(name), name, Queued{pull.serial});
+}
+
+bool Copies::may_send(const Outflow& outflow) const {
+  return outflow.credit > 0 && (outflow.turn == nullptr || post_.host.send_queue().may_send(*outflow.turn));
 }
 
 void Copies::give_up_turn(Outflow& outflow) {
@@ -253,6 +257,10 @@ void Copies::receive(StoreId from, const Name& name, const Credit& credit) {
   });
   if (outflow == outflows_.end()) return;
   outflow->credit += credit.bytes;
+  if (outflow->is_paced() && credit.bytes != 0) {
+    const Time sent_at = std::clamp(Time(credit.sent_at), Time{}, post_.now);
+    post_.host.send_queue().note_credit(*outflow->turn, credit.bytes, post_.now - sent_at, post_.now);
+  }
   if (credit.bytes != 0) return;
   give_up_turn(*outflow);
   outflows_.erase(outflow);
@@ -263,7 +271,7 @@ void Copies::send_pieces(Effort& allowance) {
   for (std::size_t left = outflows_.size(); left > 0 && allowance > 0; --left) {
     Outflow& outflow = outflows_.front();
     Outcome outcome = Outcome::kNone;
-    while (outcome == Outcome::kNone && outflow.may_send() && allowance > 0) {
+    while (outcome == Outcome::kNone && allowance > 0 && may_send(outflow)) {
       outcome = send_piece(outflow, allowance);
     }
     if (outcome == Outcome::kNone) {
@@ -382,7 +390,7 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   if (outflow.duty) return Outcome::kNone;
 
   // The window may have changed by now, and later saves rely on the two copies being the same.
-  const Piece note{pull.serial, pull.segment, own != nullptr && slot->complete, 0, {}, offset};
+  const Piece note{pull.serial, pull.segment, own != nullptr && slot->complete, 0, 0, {}, offset};
   Coded now = own ? own->at(offset) : slot->image.at(offset);
   const Changes* logged = own ? own->logged(offset) : nullptr;
   --allowance;
@@ -405,13 +413,21 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   return send(outflow, note, now, allowance);
 }
 
+// Returns the space for the bytes that follow it.
+std::byte* Copies::send_note(Outflow& outflow, Piece note, std::size_t bytes) {
+  const auto charge = static_cast<std::int64_t>(std::max(bytes, kLeastCharge));
+  outflow.credit -= charge;
+  note.to_come = std::exchange(outflow.to_come, 0);
+  note.sent_at = post_.now.count();
+  note.is_paced = outflow.is_paced();
+  if (outflow.is_paced()) post_.host.send_queue().note_sent(*outflow.turn, charge);
+  return post_.send(outflow.to, outflow.name, note, bytes);
+}
+
 void Copies::send(Outflow& outflow, Piece note, const Changes& changes, Effort& allowance) {
   if (changes.patches() == 0) return;
-  const std::size_t bytes = changes.packed_bytes();
-  note.to_come = std::exchange(outflow.to_come, 0);
-  changes.pack(post_.send(outflow.to, outflow.name, note, bytes));
+  changes.pack(send_note(outflow, note, changes.packed_bytes()));
   allowance -= effort_of(changes);
-  outflow.credit -= static_cast<std::int64_t>(std::max(bytes, kLeastCharge));
 }
 
 // A record to this store would cost a second copy. A failure reaches the inflow as the transfer's
@@ -422,14 +438,11 @@ Outcome Copies::send(Outflow& outflow, Piece note, const Coded& piece, Effort& a
     return inflow == inflows_.end() ? Outcome::kAbandoned
                                     : take(*inflow, note.offset, piece, allowance);
   }
-  note.to_come = std::exchange(outflow.to_come, 0);
   note.is_whole = 1;
   note.code = piece.code;
   if (piece.is_compressed()) note.checksum = disk::checksum(piece.bytes);
-  std::ranges::copy(piece.bytes, post_.send(outflow.to, outflow.name, note, piece.bytes.size()));
-  const auto charge = static_cast<std::int64_t>(std::max(piece.bytes.size(), kLeastCharge));
-  allowance -= charge / 8;
-  outflow.credit -= charge;
+  std::ranges::copy(piece.bytes, send_note(outflow, note, piece.bytes.size()));
+  allowance -= static_cast<Effort>(std::max(piece.bytes.size(), kLeastCharge) / 8);
   return Outcome::kNone;
 }
 

@@ -32,6 +32,7 @@ struct CheckpointStores::Local final : checkpoint::Host {
     const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kCheckpointStore,
                               number_of(slot), number_of(to.slot)};
     if (to.machine == all.context_.self) return all.mail(*turn, header);
+    all.bytes_moved_.fetch_add(bytes, std::memory_order_relaxed);
     return all.links_.append(*turn, {to.machine, all.links_.index_of(slot)}, header);
   }
   void tell(Rank rank, const wire::CheckpointResult& result) override {
@@ -123,6 +124,7 @@ CheckpointStores::CheckpointStores(DataPath& data, Host& host, Control& control)
   room_->idle_slots = context_.directory.machine(context_.self).planned_slots();
   const auto take = [this](Turn& turn, const data::SharedLink& link, const wire::Record& record) {
     if (record.header.destination >= by_slot_.size()) return;
+    bytes_moved_.fetch_add(record.body.size(), std::memory_order_relaxed);
     with_store(turn, SlotId{record.header.destination}, [&](CheckpointStore& store) {
       store.receive({link.id.peer, SlotId{record.header.source}}, record.body);
     });

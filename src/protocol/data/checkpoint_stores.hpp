@@ -57,6 +57,8 @@ class CheckpointStores {
   bool knows_of_repairs(Turn& turn);
   // True once, after some store has had a call or a list. For the thread that ticks.
   bool take_first_use() { return have_been_used_ && !std::exchange(is_use_told_, true); }
+  // So far, to and from other machines.
+  std::uint64_t bytes_moved() const { return bytes_moved_.load(std::memory_order_relaxed); }
   checkpoint::Pacer& pacer() { return *pacer_; }
 
   // These leave the work to the workers, so that the control plane waits for no store's slice.
@@ -117,6 +119,7 @@ class CheckpointStores {
 
   std::atomic<bool> have_been_used_ = false;
   bool is_use_told_ = false;
+  std::atomic<std::uint64_t> bytes_moved_ = 0;
   std::atomic<std::uint64_t> last_question_ = 0;
   std::atomic<std::uint64_t> settled_question_ = 0;
   std::size_t machines_;  // at the last tick

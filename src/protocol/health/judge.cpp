@@ -40,12 +40,14 @@ bool exceeds(const Slowness& found, std::uint32_t least, std::uint64_t times) {
 
 bool is_at_work(const Evidence& evidence) { return evidence.kbit >= LoadTest::kAmpleKbit; }
 
-// A machine's own work fills its queues too, but then it carries about as much as any can.
+// A machine's own work fills its queues too, but then it carries about as much as any can. Copies
+// fill whatever there is, even a link that is as thin as all the others.
 bool is_hot(const Evidence& evidence) {
   const std::uint64_t kbit = evidence.kbit;
   if (evidence.is_crowded && kbit >= kLeastCrowdKbit) return true;
-  return is_at_work(evidence) && 2 * kbit >= evidence.own.peak_kbit &&
-         kTimesWorse * kbit >= typical(evidence.others, &Vitals::peak_kbit);
+  const bool fills_queues =
+      evidence.moves_copies || (is_at_work(evidence) && 2 * kbit >= evidence.own.peak_kbit);
+  return fills_queues && kTimesWorse * kbit >= typical(evidence.others, &Vitals::peak_kbit);
 }
 
 // One path does not say which end is at fault.

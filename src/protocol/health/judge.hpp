@@ -16,6 +16,7 @@ struct Evidence {
   PathReading paths;
   std::uint32_t kbit = 0;   // what its links carried, in the busier direction
   bool is_crowded = false;  // by short bursts from many machines
+  bool moves_copies = false;  // of checkpoints, as a good part of that
   bool is_held_up = false;  // for lack of cores
   bool failed_load_test = false;
   bool wants_all_cores = false;

@@ -6,6 +6,8 @@
 namespace tidelock::protocol::health {
 namespace {
 
+constexpr std::uint64_t kLeastCopied = 32 << 10;  // in a period. Lists and orders take less
+
 template <class Marked>
 std::optional<Marked> take_marked(Bytes& datagram) {
   Bytes copy = datagram;
@@ -71,6 +73,7 @@ Slowness Monitor::end_period(const Surroundings& surroundings) {
   const std::uint64_t bytes = std::max(advance(bytes_sent_, surroundings.bytes_sent),
                                        advance(bytes_received_, surroundings.bytes_received));
   const auto kbit = kbit_ = static_cast<std::uint32_t>(8 * bytes / (length / 1ms));
+  const std::uint64_t copied = advance(bytes_of_copies_, surroundings.bytes_of_copies);
   const PathReading paths = paths_.end_period(surroundings.trusted);
   if (!paths.quickest.empty()) {
     vitals_.round_trip_us = paths.round_trip_us;
@@ -93,6 +96,7 @@ Slowness Monitor::end_period(const Surroundings& surroundings) {
                      .paths = paths,
                      .kbit = kbit,
                      .is_crowded = surroundings.is_crowded,
+                     .moves_copies = copied >= kLeastCopied && 10 * copied >= bytes,
                      .is_held_up = surroundings.cores.is_held_up(),
                      .failed_load_test = load_test_.has_failed(now),
                      .wants_all_cores = surroundings.cores.wants_all_cores(),

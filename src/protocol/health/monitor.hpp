@@ -20,6 +20,7 @@ class Monitor {
     bool knows_all = false;          // the job has no other machines
     std::uint64_t bytes_sent = 0;    // so far, on the links that are open
     std::uint64_t bytes_received = 0;
+    std::uint64_t bytes_of_copies = 0;  // of checkpoints, both ways
     bool is_crowded = false;
     CoreReading cores;
     std::optional<std::uint64_t> bytes_to_move;  // see Lag
@@ -61,6 +62,7 @@ class Monitor {
   std::optional<Time> period_began_;
   std::uint64_t bytes_sent_ = 0;  // by then
   std::uint64_t bytes_received_ = 0;
+  std::uint64_t bytes_of_copies_ = 0;
 };
 
 }  // namespace tidelock::protocol::health
