@@ -121,6 +121,23 @@ TEST(CheckpointRoom, SavesThatBlockTakeTurns) {
   }
 }
 
+TEST(CheckpointRoom, GroupsThatShareAMachineHaveDifferentPartnersAndFillThemEvenly) {
+  constexpr MachineId kMachines = 8;
+  Story story(1, kMachines, 8, {900, 900});
+  story.is_incompressible = true;
+  const auto holding = [&](std::int64_t segments) {
+    int machines = 0;
+    for (MachineId id = 0; id < kMachines; ++id) machines += story.memory(id) == 900 * segments;
+    return machines;
+  };
+  for (Rank first = 0; first < 8 * kMachines; first += 2) {
+    story.name = Name::of(std::to_string(first));
+    ASSERT_EQ(story.finish(story.save(1, first)), Outcome::kDone);
+    EXPECT_TRUE(first != 6 || holding(2) == 4);
+  }
+  EXPECT_EQ(holding(16), kMachines);
+}
+
 TEST(CheckpointRoom, PromisesAddUpAndShrinkAsTheyAreUsed) {
   std::int64_t used = 0;
   Room room([&](std::int64_t bytes) { return used + bytes <= 100; }, [&] { return used; });

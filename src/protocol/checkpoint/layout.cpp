@@ -326,11 +326,18 @@ bool Layout::is_worth_moving(StoreId first, StoreId second, StoreId partner) con
   return fitness(first, partner) / least_gain > fitness(first, second) / least_gain;
 }
 
-std::optional<StoreId> Layout::partner(const Name& name, StoreId first, std::uint64_t draw) const {
+// Groups that share a machine use up to four neighbours, so that its loss is restored over as many
+// links. One group's copies stay together, or more pairs of losses would destroy its checkpoint.
+std::optional<StoreId> Layout::partner(const Name& name, StoreId first, std::uint64_t draw,
+                                       SlotId lead) const {
+  constexpr std::array kShifts{0, 1, -1, 2};  // in machines
+  const std::int64_t slots = planned_on(first.machine);
+  const std::int64_t shift = ring().machines.size() < 2 * kShifts.size() ? 0 :
+      slots * kShifts[number_of(lead) % slots * kShifts.size() / slots];
   // Each store is the opposite of one, so the copies are spread evenly.
   const std::vector<std::uint32_t>& before = ring().stores_before;
   const std::uint32_t place =
-      (before[ring().index[first.machine]] + number_of(first.slot) + before.back() / 2) %
+      (before[ring().index[first.machine]] + number_of(first.slot) + before.back() / 2 + before.back() + shift) %
       before.back();
   const auto start = std::prev(std::ranges::upper_bound(before, place));
   const StoreId opposite{ring().machines[start - before.begin()], SlotId{place - *start}};

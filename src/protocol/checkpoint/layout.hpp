@@ -117,7 +117,9 @@ class Layout {
     return (is_draining(store) || is_away(store)) && ring().staying >= 2;
   }
   // One of the fittest, if there is another machine: the store half the job away, or a drawn one.
-  std::optional<StoreId> partner(const Name& name, StoreId first, std::uint64_t draw) const;
+  // `lead` is the group's lowest slot on the first machine.
+  std::optional<StoreId> partner(const Name& name, StoreId first, std::uint64_t draw,
+                                 SlotId lead = {}) const;
   // Consecutive draws are spread evenly.
   std::optional<StoreId> draw_partner(const Name& name, StoreId first, std::uint64_t draw,
                                       const std::set<MachineId>& passed_over = {}) const;

@@ -25,8 +25,12 @@ void Registrar::start_save(const Call& call) {
   refused_.clear();
   had_rival_ = false;
   sure_ = holders();
-  for (const auto& [i, member] : call.members)
+  leads_.clear();
+  for (const auto& [i, member] : call.members) {
     next_.segments.push_back({member.size, {Copy{round_, member.store}}});
+    SlotId& lead = leads_.try_emplace(member.store.machine, member.store.slot).first->second;
+    lead = std::min(lead, member.store.slot);
+  }
   for (const auto& [i, member] : call.members) {
     const bool has_base = listed(member.store, i) != 0 && list_.segments[i].size == member.size;
     order(member.store,
@@ -56,7 +60,8 @@ std::optional<StoreId> Registrar::holder_of_base(std::uint32_t segment) {
 // The usual one, or else one that is as far from the first copy and may have memory.
 std::optional<StoreId> Registrar::partner_with_room(StoreId first, std::uint32_t segment) const {
   const Layout& layout = post_.layout;
-  const auto usual = layout.partner(name_, first, segment);
+  const auto lead = leads_.find(first.machine);
+  const auto usual = layout.partner(name_, first, segment, lead == leads_.end() ? SlotId{} : lead->second);
   if (!usual || !full_.contains(usual->machine)) return usual;
   const auto other = layout.draw_partner(name_, first, segment + round_, full_);
   return other && layout.fitness(first, *other) >= layout.fitness(first, *usual) ? other
@@ -149,6 +154,7 @@ void Registrar::continue_save() {
   if (is_unwritten()) record(0);
   announced_ = list_.surviving(post_);
   ahead_of_repair_ = 0;
+  leads_.clear();
   full_.clear();  // the old copies are about to go
   review_at_ = post_.now;
   phase_ = Phase::kCommitting;
