@@ -1,5 +1,5 @@
-// Teams with a large state, all of which changes at each step. A step takes a second, and is
-// offered.
+// Teams with a large state, all of which changes at each step. A step takes a second. The first is
+// saved, and the others are offered.
 //
 //   mpiexec -n N --team-size K ... saving_teams $(date +%s.%N) MIB KIND STEPS [AFTER HOST]...
 //
@@ -82,8 +82,8 @@ int main(int argc, char** argv) {
     fields.fill(state, step);
     std::this_thread::sleep_until(began + Seconds(1));
     const double offered = MPI_Wtime();
-    MPIX_State_offer(MPI_COMM_WORLD, name.c_str(), step);
-    pause = std::max(pause, MPI_Wtime() - offered);
+    (step == 0 ? MPIX_State_save : MPIX_State_offer)(MPI_COMM_WORLD, name.c_str(), step);
+    if (step > 0) pause = std::max(pause, MPI_Wtime() - offered);
   }
   std::array most{pause, 1 + engine_peak_bytes() / (neighbours * bytes)};
   MPI_Allreduce(MPI_IN_PLACE, most.data(), 2, MPI_DOUBLE, MPI_MAX, MPI_COMM_WORLD);

@@ -138,6 +138,31 @@ TEST(CheckpointRoom, GroupsThatShareAMachineHaveDifferentPartnersAndFillThemEven
   EXPECT_EQ(holding(16), kMachines);
 }
 
+TEST(CheckpointRoom, ALargeRestoreBesideItsSourceCrossesOnceAndTheCopiesPartLater) {
+  constexpr MachineId kMachines = 12;
+  for (int seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 1, {16 * kPieceBytes});
+    story.is_incompressible = true;
+    story.has_slow_paths = false;
+    story.least_claimed = 0;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    story.stores_work = false;
+    story.crash(0);
+    story.run();
+    const ModelCall& restore = story.restore(7);
+    story.run();
+    story.stores_work = true;
+    story.bytes_between_machines = 0;
+    while (!story.holds(restore, 1)) ASSERT_TRUE(story.step());
+    EXPECT_LT(story.bytes_between_machines, story.bytes() * 3 / 2);
+    story.run();
+    EXPECT_EQ(story.memory(7), story.bytes());
+    for (const MachineId id : {5, 6, 7}) story.crash(id);
+    EXPECT_EQ(story.settled_step(), 1);
+  }
+}
+
 TEST(CheckpointRoom, PromisesAddUpAndShrinkAsTheyAreUsed) {
   std::int64_t used = 0;
   Room room([&](std::int64_t bytes) { return used + bytes <= 100; }, [&] { return used; });

@@ -79,8 +79,6 @@ TEST(Throttle, FollowsAPathThatChanges) {
   }
 }
 
-// Nobody has noticed it yet.
-TEST(Throttle, AReceiverThatHasStoppedHoldsUpNoOther) {
   struct Store final : Host {
     std::byte* send(Place, std::size_t) override { return nullptr; }
     void tell(Rank, const wire::CheckpointResult&) override {}
@@ -96,6 +94,9 @@ TEST(Throttle, AReceiverThatHasStoppedHoldsUpNoOther) {
     void run_in_store(std::function<void()>) override { ++wakes; }
     int wakes = 0;
   };
+
+// Nobody has noticed it yet.
+TEST(Throttle, AReceiverThatHasStoppedHoldsUpNoOther) {
   constexpr auto kSave = SendQueue::Purpose::kBackgroundSave;
   SendQueue queue;
   std::array<Store, 3> stores;
@@ -111,6 +112,20 @@ TEST(Throttle, AReceiverThatHasStoppedHoldsUpNoOther) {
   queue.leave(first);
   EXPECT_EQ(stores[2].wakes, 1);
   EXPECT_TRUE(queue.may_send(second));
+}
+
+TEST(Throttle, ARepairYieldsToARestoreAtItsReceiver) {
+  SendQueue queue;
+  Store store;
+  SendQueue::Entry& repair = *queue.enter(store, SendQueue::Purpose::kRepair, 1);
+  queue.note_sent(repair, 3 * kPieceBytes);
+  queue.note_credit(repair, kPieceBytes, 1ms, 1ms, true);
+  EXPECT_FALSE(queue.may_send(repair));
+  queue.note_credit(repair, 2 * kPieceBytes, 1ms, 2ms, true);
+  EXPECT_TRUE(queue.may_send(repair));
+  queue.note_sent(repair, 2 * kPieceBytes);
+  queue.note_credit(repair, kPieceBytes, 1ms, 3ms, false);
+  EXPECT_TRUE(queue.may_send(repair));
 }
 
 }  // namespace

@@ -68,6 +68,7 @@ class Copies {
     Order order;
     std::uint32_t uncredited = 0;
     Shortage source_shortage{};
+    std::shared_ptr<void> haste;  // see SendQueue
   };
 
   struct Outflow {

@@ -315,6 +315,11 @@ bool Layout::is_fittest(StoreId first, StoreId second) const {
   return fitness(first, second) >= (kUsable | kPrompt | ring().widest | kStaying);
 }
 
+bool Layout::is_fit_for_now(StoreId first, StoreId second) const {
+  return (fitness(first, second) | kApartAmongHosts | kApartInRing) >=
+         (kUsable | kPrompt | ring().widest | kStaying);
+}
+
 // The name's calls wait for a move, so a slow machine takes part only for a drain or a domain.
 bool Layout::is_worth_moving(StoreId first, StoreId second, StoreId partner) const {
   int least_gain = kUsable;
@@ -330,7 +335,7 @@ bool Layout::is_worth_moving(StoreId first, StoreId second, StoreId partner) con
 // links. One group's copies stay together, or more pairs of losses would destroy its checkpoint.
 std::optional<StoreId> Layout::partner(const Name& name, StoreId first, std::uint64_t draw,
                                        SlotId lead) const {
-  constexpr std::array kShifts{0, 1, -1, 2};  // in machines
+  constexpr std::array kShifts{0, 1, 2, -2};  // in machines
   const std::int64_t slots = planned_on(first.machine);
   const std::int64_t shift = ring().machines.size() < 2 * kShifts.size() ? 0 :
       slots * kShifts[number_of(lead) % slots * kShifts.size() / slots];

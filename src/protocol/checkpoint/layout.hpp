@@ -110,6 +110,8 @@ class Layout {
   // How well `second` suits as the holder of a segment's other copy. Zero if it cannot be.
   int fitness(StoreId first, StoreId second) const;
   bool is_fittest(StoreId first, StoreId second) const;
+  // The same, but for its distance in the list of hosts.
+  bool is_fit_for_now(StoreId first, StoreId second) const;
   // Whether the copy at `second` should go to `partner`, while the one at `first` stays.
   bool is_worth_moving(StoreId first, StoreId second, StoreId partner) const;
   // It is draining or away, and two other machines can take its copies.

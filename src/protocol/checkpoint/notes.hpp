@@ -302,6 +302,7 @@ struct Credit {
   std::uint32_t segment = 0;
   std::uint32_t bytes = 0;  // none ends the transfer
   std::int64_t sent_at = 0;  // as in the last Piece
+  std::uint64_t is_in_haste = 0;  // the receiver's machine is taking a restore too
 };
 
 // Followed by packed Changes, or by the coded bytes of the whole piece at `offset`.

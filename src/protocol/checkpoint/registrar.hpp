@@ -100,6 +100,7 @@ class Registrar : TermState {
   void repair(std::uint32_t segment, std::optional<StoreId> home);
   bool start_repair();
   void put_repair_off();
+  void keep_homes();
   void finish_repair();
   void note_failure(StoreId store, const Order& order, const Answer& answer);
 

@@ -324,14 +324,17 @@ const Registrar::Call* Registrar::waiting_restore() {
 }
 
 // A lost copy is best made again where a restore is about to need it, so that its bytes cross the
-// network once. But it counts as the second copy, so it must lie as far from the first as any.
+// network once. But it counts as the second copy, so it must be in another domain if any is.
+// A large one may be near the first among the hosts, which then moves after the restore.
 std::optional<StoreId> Registrar::home_for(const Call* restore, std::uint32_t segment) const {
   const Segment& listed = list_.segments[segment];
   if (restore == nullptr || listed.surviving(post_) != 1) return std::nullopt;
   const StoreId home = restore->members.at(segment).store;
   const StoreId holder = listed.copies[listed.copies[0].survives(post_) ? 0 : 1].store;
-  const bool suits = !full_.contains(home.machine) && post_.layout.is_fittest(holder, home) &&
-                     !post_.layout.is_draining(home);
+  const bool is_apart = post_.host.room().is_large(listed.size)
+                            ? post_.layout.is_fit_for_now(holder, home)
+                            : post_.layout.is_fittest(holder, home);
+  const bool suits = !full_.contains(home.machine) && is_apart && !post_.layout.is_draining(home);
   return suits ? std::optional(home) : std::nullopt;
 }
 
@@ -404,6 +407,20 @@ void Registrar::put_repair_off() {
   phase_ = Phase::kIdle;
 }
 
+// Where a restore's own copy is too near the other, the other is to move, but not ahead of it.
+void Registrar::keep_homes() {
+  const Call* restore = is_homing_ ? waiting_restore() : nullptr;
+  for (std::uint32_t i = 0; restore != nullptr && i < next_.segments.size(); ++i) {
+    auto& [first, second] = next_.segments[i].copies;
+    if (list_.segments[i].surviving(post_) == 1 && next_.segments[i].surviving(post_) == 2 &&
+        second.store == restore->members.at(i).store &&
+        !post_.layout.is_fittest(first.store, second.store)) {
+      std::swap(first, second);
+      ahead_of_repair_ = queue_.front();
+    }
+  }
+}
+
 // A copy that was to be moved stays, if the segment would otherwise be left with fewer.
 void Registrar::finish_repair() {
   start_round(Phase::kRepairing);
@@ -419,6 +436,7 @@ void Registrar::finish_repair() {
     }
   }
   if (doubt_the_rest()) return;
+  keep_homes();
   commit(std::exchange(next_, {}));
   is_fresh_from_disk_ = false;
   if (waiting_restore() == nullptr || ahead_of_repair_ != queue_.front()) ahead_of_repair_ = 0;

@@ -33,7 +33,7 @@ bool SendQueue::has_room(const Entry& entry) const {
 
 bool SendQueue::may_send(Entry& entry) {
   const std::lock_guard lock(mutex_);
-  if (!entry.has_turn) return false;
+  if (!entry.has_turn || (entry.yields && entry.under_way > 0)) return false;
   entry.is_throttled = !has_room(entry);
   if (entry.is_throttled) throttle_.note_wait();
   return !entry.is_throttled;
@@ -44,10 +44,11 @@ void SendQueue::note_sent(Entry& entry, std::int64_t bytes) {
   count(entry, bytes);
 }
 
-void SendQueue::note_credit(Entry& entry, std::int64_t bytes, Time round_trip, Time now) {
+void SendQueue::note_credit(Entry& entry, std::int64_t bytes, Time round_trip, Time now, bool yields) {
   const std::lock_guard lock(mutex_);
   count(entry, -std::min(bytes, entry.under_way));
-  throttle_.note_credit(bytes, round_trip, now);
+  entry.yields = yields;
+  yields ? throttle_.note_rest() : throttle_.note_credit(bytes, round_trip, now);
   entry.is_throttled = false;  // its store is awake
   wake_after(entry.to);
 }

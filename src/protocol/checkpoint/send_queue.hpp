@@ -25,6 +25,7 @@ class SendQueue {
     const MachineId to;
     bool has_turn = false;
     bool is_throttled = false;
+    bool yields = false;  // to a restore that its receiver is taking
     std::int64_t under_way = 0;
   };
 
@@ -34,7 +35,11 @@ class SendQueue {
   bool has_turn(const Entry& entry);
   bool may_send(Entry& entry);
   void note_sent(Entry& entry, std::int64_t bytes);
-  void note_credit(Entry& entry, std::int64_t bytes, Time round_trip, Time now);
+  void note_credit(Entry& entry, std::int64_t bytes, Time round_trip, Time now, bool yields);
+
+  // Each transfer to this machine that a restore waits for holds one of these.
+  std::shared_ptr<void> haste() const { return haste_; }
+  bool is_in_haste() const { return haste_.use_count() > 1; }
 
  private:
   void admit();
@@ -42,6 +47,7 @@ class SendQueue {
   void count(Entry& entry, std::int64_t bytes);
   void wake_after(MachineId freed);
 
+  const std::shared_ptr<void> haste_ = std::make_shared<char>();
   std::mutex mutex_;
   std::list<Entry> entries_;
   Throttle throttle_;

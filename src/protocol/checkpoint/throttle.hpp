@@ -19,7 +19,7 @@ class Throttle {
   std::int64_t limit() const { return limit_; }
   // A transfer has had to wait for the limit.
   void note_wait() { has_waited_ = true; }
-  // Nothing is under way any more.
+  // What is under way says nothing about the path.
   void note_rest() { began_.reset(); }
   // The receiver has taken those bytes.
   void note_credit(std::int64_t bytes, Time round_trip, Time now);
