@@ -1,16 +1,20 @@
 #include "protocol/checkpoint/throttle.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidelock::protocol::checkpoint {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr Time kShortestInterval = 10ms;
+// Credits come in bunches, so a shorter interval would show rates that the path does not have.
+constexpr Time kShortestInterval = 30ms;
+constexpr int kRoundTripsInInterval = 6;
+constexpr int kIntervalsBetweenTrials = 100;
 constexpr Time kQueue = 500us;  // that it aims at
+constexpr double kGain = 1.25;  // for which a doubled limit stays
 // Shares of the best rate.
-constexpr double kAll = 0.95;
 constexpr double kEnough = 0.85;
 constexpr double kTooLittle = 0.75;
 
@@ -20,29 +24,37 @@ void Throttle::note_credit(std::int64_t bytes, Time round_trip, Time now) {
   quickest_ever_ = std::min(quickest_ever_, round_trip);
   if (began_) {
     bytes_ += bytes;
-    quickest_ = std::min(quickest_, round_trip);
+    round_trips_ += round_trip;
+    ++credits_;
     const Time length = now - *began_;
-    if (length < std::max(kShortestInterval, round_trip) || bytes_ < 2 * kLeast) return;
+    if (length < std::max(kShortestInterval, kRoundTripsInInterval * round_trip) || bytes_ < 2 * kLeast) return;
     end_interval(static_cast<double>(bytes_) / Seconds(length).count());
   }
   began_ = now;
-  bytes_ = 0;
-  quickest_ = Time::max();
+  bytes_ = credits_ = 0;
+  round_trips_ = {};
   has_waited_ = false;
 }
 
-// A queue delays even the quickest piece of an interval. But so do busy cores, and a smaller limit
+// A queue makes credits late. But so do busy cores, and a smaller limit
 // then only costs speed. So it is the rate that has the last word.
 void Throttle::end_interval(double rate) {
-  rate_ = rate_ == 0 ? rate : (3 * rate_ + rate) / 4;
-  best_rate_ = limit_ == kMost ? rate_ : std::max(best_rate_, rate_);
-  const Time queue = quickest_ - quickest_ever_;
-  if (queue > kQueue && rate >= kEnough * best_rate_) {
-    limit_ -= limit_ / (rate >= kAll * best_rate_ ? 4 : 8);
-  } else if (has_waited_ && (queue < kQueue / 2 || rate < kTooLittle * best_rate_)) {
-    limit_ += limit_ / 4;
+  const double of_late = std::max(rate, std::exchange(last_rate_, rate));
+  best_rate_ = std::max(best_rate_, rate);
+  const double to_beat = std::exchange(rate_to_beat_, 0);
+  if (to_beat > 0 && rate < kGain * to_beat) {
+    limit_ = std::max(limit_ / 2, kLeast);
+    best_rate_ = std::max(rate, to_beat);
+    until_trial_ = kIntervalsBetweenTrials;
+  } else if (has_waited_ && limit_ < kMost &&
+             (to_beat > 0 || --until_trial_ < 0 || of_late < kTooLittle * best_rate_)) {
+    limit_ = std::min(2 * limit_, kMost);
+    rate_to_beat_ = of_late;
+  } else if (round_trips_ / credits_ - quickest_ever_ > kQueue && rate >= kEnough * best_rate_) {
+    limit_ = std::max(limit_ - limit_ / 8, kLeast);
+  } else if (limit_ == kMost) {
+    best_rate_ = of_late;
   }
-  limit_ = std::clamp(limit_, kLeast, kMost);
 }
 
 }  // namespace tidelock::protocol::checkpoint

@@ -27,15 +27,18 @@ class Throttle {
  private:
   void end_interval(double rate);
 
-  std::int64_t limit_ = kMost;
+  std::int64_t limit_ = 2 * kLeast;
   Time quickest_ever_ = Time::max();
-  double rate_ = 0;  // in bytes a second, smoothed
+  double last_rate_ = 0;  // in bytes a second
   double best_rate_ = 0;
+  double rate_to_beat_ = 0;  // if the limit has been doubled on trial
+  int until_trial_ = 0;      // in intervals
 
   // Of this interval.
   std::optional<Time> began_;
   std::int64_t bytes_ = 0;
-  Time quickest_{};
+  Time round_trips_{};  // added up
+  int credits_ = 0;
   bool has_waited_ = false;
 };
 
