@@ -42,7 +42,4 @@ With 4 ranks of 256 MiB on each of two machines, every offer saved, and `ulimit 
 | cs32 | 4 | 1.9 GiB | 2.63 | 0 |
 | cs32 | 1 | 2.9 GiB | 3.60 | 0 |
 
-## What stands in the way
-
-- **One group of noise that fills its machines still needs 5.** Its commit is atomic, so every segment's old and new copies must exist at once, on two machines each. Dropping the old first copy early would leave a time in which one loss takes a confirmed save. Going lower needs parity.
-- **Copies still share their links with epochs,** and may put 8 MiB ahead of them. The slowest epochs beside a save were not measured again. A stream of their own was not built.
+[Saving where memory is short](short-of-memory.md) and [copies beside epochs](copies-beside-epochs.md) take it from here.

@@ -77,13 +77,15 @@ class Copies {
     Pull pull;
     std::int64_t next = 0;
     std::int64_t credit = 0;
-    std::optional<Duty> duty;                // instead of a receiver, to complete a draft
+    std::optional<Duty> duty;          // instead of a receiver, to complete a draft
     SendQueue::Entry* turn = nullptr;  // if it needs one
     bool has_begun = false;
     std::int64_t to_come = 0;  // for its first Piece
     Encoder encoder;           // of a window that it passes on
 
-    bool is_paced() const { return turn != nullptr && turn->purpose != SendQueue::Purpose::kRestore; }
+    bool is_paced() const {
+      return turn != nullptr && turn->purpose != SendQueue::Purpose::kRestore;
+    }
   };
 
   struct Capture {

@@ -337,13 +337,15 @@ std::optional<StoreId> Layout::partner(const Name& name, StoreId first, std::uin
                                        SlotId lead) const {
   constexpr std::array kShifts{0, 1, 2, -2};  // in machines
   const std::int64_t slots = planned_on(first.machine);
-  const std::int64_t shift = ring().machines.size() < 2 * kShifts.size() ? 0 :
-      slots * kShifts[number_of(lead) % slots * kShifts.size() / slots];
+  const std::int64_t shift =
+      ring().machines.size() < 2 * kShifts.size()
+          ? 0
+          : slots * kShifts[number_of(lead) % slots * kShifts.size() / slots];
   // Each store is the opposite of one, so the copies are spread evenly.
   const std::vector<std::uint32_t>& before = ring().stores_before;
-  const std::uint32_t place =
-      (before[ring().index[first.machine]] + number_of(first.slot) + before.back() / 2 + before.back() + shift) %
-      before.back();
+  const std::uint32_t place = (before[ring().index[first.machine]] + number_of(first.slot) +
+                               before.back() / 2 + before.back() + shift) %
+                              before.back();
   const auto start = std::prev(std::ranges::upper_bound(before, place));
   const StoreId opposite{ring().machines[start - before.begin()], SlotId{place - *start}};
   return is_fittest(first, opposite) ? opposite : draw_partner(name, first, draw);

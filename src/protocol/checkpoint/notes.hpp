@@ -300,8 +300,8 @@ struct Credit {
   static constexpr Topic kTopic = Topic::kCredit;
   Serial serial = 0;
   std::uint32_t segment = 0;
-  std::uint32_t bytes = 0;  // none ends the transfer
-  std::int64_t sent_at = 0;  // as in the last Piece
+  std::uint32_t bytes = 0;        // none ends the transfer
+  std::int64_t sent_at = 0;       // as in the last Piece
   std::uint64_t is_in_haste = 0;  // the receiver's machine is taking a restore too
 };
 

@@ -61,7 +61,8 @@ std::optional<StoreId> Registrar::holder_of_base(std::uint32_t segment) {
 std::optional<StoreId> Registrar::partner_with_room(StoreId first, std::uint32_t segment) const {
   const Layout& layout = post_.layout;
   const auto lead = leads_.find(first.machine);
-  const auto usual = layout.partner(name_, first, segment, lead == leads_.end() ? SlotId{} : lead->second);
+  const auto usual =
+      layout.partner(name_, first, segment, lead == leads_.end() ? SlotId{} : lead->second);
   if (!usual || !full_.contains(usual->machine)) return usual;
   const auto other = layout.draw_partner(name_, first, segment + round_, full_);
   return other && layout.fitness(first, *other) >= layout.fitness(first, *usual) ? other

@@ -44,7 +44,8 @@ void SendQueue::note_sent(Entry& entry, std::int64_t bytes) {
   count(entry, bytes);
 }
 
-void SendQueue::note_credit(Entry& entry, std::int64_t bytes, Time round_trip, Time now, bool yields) {
+void SendQueue::note_credit(Entry& entry, std::int64_t bytes, Time round_trip, Time now,
+                            bool yields) {
   const std::lock_guard lock(mutex_);
   count(entry, -std::min(bytes, entry.under_way));
   entry.yields = yields;

@@ -1,6 +1,6 @@
 // Which of a machine's transfers may send. Those that no rank waits for go a few at a time, and
-// fewer while a restore is sending. They share one Throttle, so that they put little ahead of epochs.
-// Any thread may call it.
+// fewer while a restore is sending. They share one Throttle, so that they put little ahead of
+// epochs. Any thread may call it.
 #pragma once
 
 #include <list>

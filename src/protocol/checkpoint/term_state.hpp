@@ -110,9 +110,9 @@ class TermState {
   std::set<Holder> sure_;      // of copies that `next_` does not list, and not yet in doubt
 
   std::map<MachineId, SlotId> leads_;  // the lowest slot of the save's members on each machine
-  std::set<std::uint32_t> refused_;  // segments whose last partner has no memory for this save
-  bool had_rival_ = false;           // see Facts
-  bool waits_for_review_ = false;    // before it serves the next call
+  std::set<std::uint32_t> refused_;    // segments whose last partner has no memory for this save
+  bool had_rival_ = false;             // see Facts
+  bool waits_for_review_ = false;      // before it serves the next call
 
   std::optional<Recording> recording_;
   std::map<StoreId, Notice> told_;  // recorders that await a save on disk

@@ -27,7 +27,9 @@ void Throttle::note_credit(std::int64_t bytes, Time round_trip, Time now) {
     round_trips_ += round_trip;
     ++credits_;
     const Time length = now - *began_;
-    if (length < std::max(kShortestInterval, kRoundTripsInInterval * round_trip) || bytes_ < 2 * kLeast) return;
+    if (length < std::max(kShortestInterval, kRoundTripsInInterval * round_trip) ||
+        bytes_ < 2 * kLeast)
+      return;
     end_interval(static_cast<double>(bytes_) / Seconds(length).count());
   }
   began_ = now;

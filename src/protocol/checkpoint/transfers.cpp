@@ -109,7 +109,8 @@ void Copies::start_inflow(const Duty& duty) {
       order.source, duty.name,
       Pull{order.serial, order.segment, shape, order.source_copy, order.stretch, order.is_awaited});
   inflows_.push_back(duty);
-  if ((order.is_for_window() || order.is_awaited != 0) && order.source.machine != post_.self.machine)
+  if ((order.is_for_window() || order.is_awaited != 0) &&
+      order.source.machine != post_.self.machine)
     inflows_.back().haste = post_.host.send_queue().haste();
 }
 
@@ -139,7 +140,8 @@ void Copies::receive(StoreId from, const Name& name, const Piece& piece, Bytes p
   if (outcome != Outcome::kNone) return end_inflow(inflow, outcome);
   if (piece.is_paced == 0 && inflow->uncredited < 2 * kPieceBytes) return;
   post_.send(from, name,
-             Credit{piece.serial, inflow->order.segment, std::exchange(inflow->uncredited, 0), piece.sent_at, post_.host.send_queue().is_in_haste()});
+             Credit{piece.serial, inflow->order.segment, std::exchange(inflow->uncredited, 0),
+                    piece.sent_at, post_.host.send_queue().is_in_haste()});
 }
 
 // These three return kNone unless the transfer must end.
@@ -245,7 +247,8 @@ void Copies::receive(StoreId from, const Name& name, const Pull& pull) {
 }
 
 bool Copies::may_send(const Outflow& outflow) const {
-  return outflow.credit > 0 && (outflow.turn == nullptr || post_.host.send_queue().may_send(*outflow.turn));
+  return outflow.credit > 0 &&
+         (outflow.turn == nullptr || post_.host.send_queue().may_send(*outflow.turn));
 }
 
 void Copies::give_up_turn(Outflow& outflow) {
@@ -261,7 +264,8 @@ void Copies::receive(StoreId from, const Name& name, const Credit& credit) {
   outflow->credit += credit.bytes;
   if (outflow->is_paced() && credit.bytes != 0) {
     const Time sent_at = std::clamp(Time(credit.sent_at), Time{}, post_.now);
-    post_.host.send_queue().note_credit(*outflow->turn, credit.bytes, post_.now - sent_at, post_.now, credit.is_in_haste != 0);
+    post_.host.send_queue().note_credit(*outflow->turn, credit.bytes, post_.now - sent_at,
+                                        post_.now, credit.is_in_haste != 0);
   }
   if (credit.bytes != 0) return;
   give_up_turn(*outflow);

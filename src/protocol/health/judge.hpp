@@ -14,10 +14,10 @@ struct Evidence {
   Vitals own;
   std::vector<Vitals> others;  // of the neighbours that are live and not slow
   PathReading paths;
-  std::uint32_t kbit = 0;   // what its links carried, in the busier direction
-  bool is_crowded = false;  // by short bursts from many machines
+  std::uint32_t kbit = 0;     // what its links carried, in the busier direction
+  bool is_crowded = false;    // by short bursts from many machines
   bool moves_copies = false;  // of checkpoints, as a good part of that
-  bool is_held_up = false;  // for lack of cores
+  bool is_held_up = false;    // for lack of cores
   bool failed_load_test = false;
   bool wants_all_cores = false;
   std::optional<std::uint64_t> bytes_to_move;  // see Lag
