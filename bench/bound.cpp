@@ -34,7 +34,7 @@ struct Settings {
   double round_ms = 0;
   double warm_up = 4;
   double seconds = 15;
-  bool repeats = false;
+  bool takes_pairs = false;
   bool is_alone = false;
   Model model{.group = kSeats};
 };
@@ -88,6 +88,7 @@ class Lane {
       const int index =
           (x + member) % kAcross + (y + member / kAcross + member) % kAcross * kAcross;
       parts_.push_back({Tile(coast_, Storm(coast_, 1, member), tiling, index)});
+      parts_.back().colour = (index % kAcross + index / kAcross) % 2;
       for (const Side side : kSides) {
         if (tiling.neighbour(index, side) >= 0) parts_.back().sides.push_back(side);
       }
@@ -128,6 +129,7 @@ class Lane {
   struct Part {
     Tile tile;
     std::vector<Side> sides;
+    int colour = 0;  // as on a chessboard
     int step = 0;
     // By the step's parity.
     std::array<std::size_t, 2> arrived{};
@@ -186,21 +188,27 @@ class Lane {
     for (int looked = 0; looked < settings_.tiles && stepped < settings_.batch; ++looked) {
       const int member = std::exchange(next_, (next_ + 1) % settings_.tiles);
       Part& part = parts_[member];
-      if (part.arrived[part.step % 2] < part.sides.size()) continue;
-      for (const Side side : part.sides) {
-        const double* strip = part.letters[part.step % 2][side].data();
-        for (int field = 0; field < fields(); ++field) {
-          part.tile.fill_halo(side, field, strip);
-          strip += part.tile.strip_length(side, field);
-        }
-      }
-      part.arrived[part.step % 2] = 0;
-      part.tile.advance(part.step++ % coast_.steps);
-      post(member);
-      ++stepped;
-      if (settings_.repeats) next_ = member, --looked;
+      const int steps = settings_.takes_pairs && part.step % 2 == part.colour ? 2 : 1;
+      const auto has_come = [&](int step) { return part.arrived[step % 2] == part.sides.size(); };
+      if (!has_come(part.step) || !has_come(part.step + steps - 1)) continue;
+      for (int i = 0; i < steps; ++i) advance(member);
+      stepped += steps;
     }
     return stepped;
+  }
+
+  void advance(int member) {
+    Part& part = parts_[member];
+    for (const Side side : part.sides) {
+      const double* strip = part.letters[part.step % 2][side].data();
+      for (int field = 0; field < fields(); ++field) {
+        part.tile.fill_halo(side, field, strip);
+        strip += part.tile.strip_length(side, field);
+      }
+    }
+    part.arrived[part.step % 2] = 0;
+    part.tile.advance(part.step++ % coast_.steps);
+    post(member);
   }
 
   void exchange(bool has_work) {
@@ -270,7 +278,7 @@ void describe(CLI::App& app, Settings& s) {
   app.add_option("--warm-up", s.warm_up, "Seconds that do not count")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--seconds", s.seconds, "Seconds that count")->check(CLI::PositiveNumber);
-  app.add_flag("--repeat", s.repeats, "Stay with a tile while it can step, and is in the cache");
+  app.add_flag("--pairs", s.takes_pairs, "Take two steps while a tile is in the cache");
   app.add_flag("--alone", s.is_alone, "Send nothing, to time the arithmetic");
 }
 
