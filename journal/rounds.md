@@ -6,6 +6,8 @@ With 128 ranks on two cores the ensemble ran at [61% of the bare program](where-
 
 **The targets are missed.** A step now costs 15% less processor time and a quarter fewer packets, and the rate is 69 to 74% of the bound, where the release has 63 to 64% and the target is 85%. [Compression](smaller-epochs.md) gains far more, but only on smooth data.
 
+[A later entry](dense-step.md) explains the rest of the cost, and has newer figures.
+
 ## Questions for real machines
 
 Each was written down before its cluster was started. One pod of 16 machines with two cores answers them, since the groups of a pod use no other. They took three pods, and 15 core-hours.
@@ -77,5 +79,5 @@ We had guessed that the tunnel's cost was in packets, since both grew by half fr
 It is probably the cache. The bound goes round its tiles in turn, so each step starts cold. With `--alone`, one tile does 7,368 steps a second, four do 4,914, and 64 do 3,312.
 On loopback an answer takes microseconds, so a group of ranks can take many steps in a row while its tiles are in the cache. All 16 seats on four cores gave 441 steps a second with one tile each, and 319 with 16. We did not trace the ranks' order.
 
-That does not carry over to a network, where dozens of other tiles pass in a round trip. With `--repeat` the bound takes a second step whenever it can, which saved 8% of its time in user mode, and left its rate alone (723 against 750).
+That does not carry over to a network, where dozens of other tiles pass in a round trip. With a switch that has since become [`--pairs`](dense-step.md#steps-in-pairs), the bound took a second step whenever it could, which saved 8% of its time in user mode, and left its rate alone (723 against 750).
 So the bound in `bench` is the untuned one by default. The first form of it did 918 and 1,087, beside 934 and 1,049.

@@ -125,6 +125,7 @@ struct Mailbox {
   // Only its inbox, its local rings or a delegation can end the rank's wait, so its worker can tell
   // when it needs the core.
   std::atomic<std::uint32_t> awaits_input;
+  std::atomic<std::uint32_t> unhurried;  // threads whose waits fit in with rounds
   EarlySocket early_socket;
   // Counts Revoked records, from before the engine takes their cut.
   alignas(kCacheLine) std::atomic<std::uint64_t> revocations;

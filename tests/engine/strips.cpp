@@ -87,6 +87,7 @@ CASE(strips_go_round) {
   int stops = 0;
   for (int step = 1; stops == 0; ++step) {
     CHECK_MPI(halo.step(step));
+    if (number("offers", 0) != 0) CHECK_MPI(MPIX_State_offer(MPI_COMM_WORLD, "strips", step));
     if (step % 20 != 0) continue;
     stops = std::filesystem::exists(option("stop", "")) ? 1 : 0;
     CHECK_MPI(MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD));

@@ -14,10 +14,12 @@ def process_of(job, rank):
     return int(job.wait_for(rf"rank {rank} is process (\d+)")[1])
 
 
-@pytest.mark.parametrize("words", [4000, 40000], ids=["short", "over_the_outbox"])
-def test_strips_and_collectives_pass_through_rounds(mpi, points, tmp_path, words):
+@pytest.mark.parametrize(
+    "load", ["words=4000", "words=40000", "offers=1"], ids=["short", "over_the_outbox", "offers"]
+)
+def test_strips_and_collectives_pass_through_rounds(mpi, points, tmp_path, load):
     rounds = points.watch("rounds_begin")
-    settings = [f"stop={tmp_path}/stop", f"words={words}", "work=0.0003"]
+    settings = [f"stop={tmp_path}/stop", load, "work=0.0003"]
     job = mpi.start("engine/strips", "strips_go_round", *settings, **CROWD)
     rounds.wait(count=8)
     (tmp_path / "stop").touch()

@@ -33,6 +33,18 @@ class Side final : DataPath::Host,
     data.flush(turn);
   }
 
+  // As at the end of a round. Returns whether anything left.
+  bool send_in_round(Rank from, std::size_t bytes) {
+    const std::size_t before = sent_[0].size();
+    const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kMessage, from,
+                              (from + kEach) % (2 * kEach)};
+    outboxes[from].post(header, Blob(bytes));
+    data.outboxes().drain(turn, from, DataPath::Reach::kUntilCongested);
+    data.flush_urgent(turn);
+    return sent_[0].size() > before;
+  }
+  std::size_t frames_under_way() const { return sent_[0].size(); }
+
   void do_chores() {
     clock_.advance();
     while (data.chores().any()) data.chores().do_one(turn);
@@ -280,6 +292,50 @@ TEST_F(DataPathTest, AThreadThatServesRanksLeavesACheckpointToOthersForAWhile) {
   here.send_messages(0, 1, 8);
   there.receive(here, 0, SIZE_MAX);
   EXPECT_TRUE(there.data.chores().any_for(there.turn, time));
+}
+
+class Beats : public DataPathTest {
+ protected:
+  static constexpr Time kBeat = 24ms;
+  Beats() { here.turn.beat = there.turn.beat = kBeat; }
+};
+
+TEST_F(Beats, HoldNothingWhileNeitherCoreIsBehind) { EXPECT_TRUE(here.send_in_round(0, kBulk)); }
+
+TEST_F(Beats, HoldOnlyBulk) {
+  here.turn.is_behind = true;
+  EXPECT_TRUE(here.send_in_round(0, 8));
+  EXPECT_FALSE(here.send_in_round(0, kBulk));
+  EXPECT_FALSE(here.send_in_round(1, kBulk));
+  here.data.flush(here.turn);
+  there.receive(here, 0, SIZE_MAX);
+  EXPECT_EQ(there.delivered[0], 2);
+  EXPECT_EQ(there.delivered[1], 1);
+}
+
+TEST_F(Beats, AreKeptForAPeerOnlyWhileItSaysThatItIsBehind) {
+  there.turn.is_behind = true;
+  there.send_messages(kEach, 1, 8);
+  step();
+  EXPECT_FALSE(here.send_in_round(0, kBulk));
+  time += 2 * kBeat;
+  EXPECT_TRUE(here.send_in_round(0, kBulk));
+}
+
+TEST_F(Beats, LeaveAnAnswerToTheTickOnlyIfTheWorkerIsLate) {
+  here.turn.is_behind = true;
+  const std::size_t before = here.frames_under_way();
+  ASSERT_FALSE(here.send_in_round(0, kBulk));
+  here.data.links().with_link(here.turn, {1, 0}, &Link::answer);
+  const auto tick_sends = [&] {
+    Turn control;
+    time += kBeat;
+    here.data.tick(control);
+    here.data.flush(control);
+    return here.frames_under_way() > before;
+  };
+  EXPECT_FALSE(tick_sends());
+  EXPECT_TRUE(tick_sends());
 }
 
 // The origin's write has come by link 0, and only link 1 has carried our latest stamp.

@@ -27,6 +27,12 @@ TEST_F(RoundsTest, AreAnEighthOfTheTimeFromOneWaitToTheNext) {
   EXPECT_EQ(after(64, 1), Rounds::kLongest);
 }
 
+TEST_F(RoundsTest, EndTogetherOnAllCoresWheneverTheyBegan) {
+  after(64, 1);
+  EXPECT_EQ(Rounds::end_of(rounds.beat(), 48ms), 72ms);
+  EXPECT_EQ(Rounds::end_of(rounds.beat(), 71ms), 72ms);
+}
+
 TEST_F(RoundsTest, AreNotRunForBriefWaitsOrOnAnIdleCore) {
   EXPECT_EQ(after(64, 1000), 0s);
   EXPECT_EQ(after(4, 1), 0s);

@@ -58,6 +58,7 @@ class RankPort final : public protocol::Outbox {
   }
   std::uint32_t waits() const { return mailbox_->waits.load(); }
   bool awaits_origins() const { return !closed_ && mailbox_->origins.is_awaited(); }
+  bool is_unhurried() const { return !closed_ && mailbox_->unhurried.load() != 0; }
   bool is_asleep() const { return closed_ || mailbox_->asleep.load() != 0; }
   // Returns whether the rank slept, though all that it waits for has come.
   bool wake_if_due();

@@ -108,18 +108,22 @@ void Crew::run_rounds(Worker& worker) {
   worker.take(Precedence::kAtOnce);
   --awake_;
   for (Worker& other : workers_) other.state.call(parts_.bell);  // so that one of them listens
-  for (Time ends_at{}; !stopping_ && worker.should_run_rounds();) {
+  for (Time ends_at{}, beat_at{}; !stopping_ && worker.should_run_rounds();) {
     const Time began = read_clock();
+    worker.turn.beat = worker.rounds.beat();
     work(worker);
     for (int polls = 0; polls < kPollsPerRound && poll(worker, worker);) ++polls;
     if (began >= ends_at) {
-      parts_.data.flush(worker.turn);
-      ends_at = began + worker.rounds.length();
+      began >= beat_at ? parts_.data.flush(worker.turn) : parts_.data.flush_urgent(worker.turn);
+      if (began >= beat_at) beat_at = Rounds::end_of(worker.rounds.beat(), began);
+      ends_at = std::min(Rounds::end_of(worker.rounds.length(), began), beat_at);
     }
     parts_.data.publish(worker.turn);
-    worker.wake_ranks(Rounds::batch(worker.slots.size()));
+    worker.turn.is_behind = worker.wake_ranks(Rounds::batch(worker.slots.size()));
     sleep_in_round(worker, ends_at);
   }
+  worker.turn.beat = 0s;
+  worker.turn.is_behind = false;
   ++awake_;
   worker.state.runs_rounds = false;
   worker.wake_ranks(worker.slots.size());
@@ -264,17 +268,24 @@ bool Crew::Worker::should_run_rounds() {
     const RankPort* port = slots[i]->port.load(std::memory_order_acquire);
     return port != nullptr ? port->waits() : 0;
   });
-  return rounds.length() != 0s && 2 * count_ports(&RankPort::awaits_origins) >= slots.size();
+  if (rounds.length() == 0s) return false;
+  if (!state.runs_rounds) return 2 * count_ports(&RankPort::awaits_origins) >= slots.size();
+  const auto is_patient = [](const RankPort* port) {
+    return port->awaits_origins() || port->is_unhurried();
+  };
+  return 4 * count_ports(is_patient) >= slots.size();
 }
 
 // Each has its turn. Those that were woken before count until they have had the core.
-void Crew::Worker::wake_ranks(std::size_t most_awake) {
+// Returns whether that many are awake.
+bool Crew::Worker::wake_ranks(std::size_t most_awake) {
   std::size_t awake = count_ports(
       [](const RankPort* port) { return port->awaits_origins() && !port->is_asleep(); });
   for (std::size_t looks = 0; looks < slots.size() && awake < most_awake; ++looks) {
     RankPort* port = slots[next_to_wake++ % slots.size()]->port.load(std::memory_order_acquire);
     if (port != nullptr && port->wake_if_due()) ++awake;
   }
+  return awake >= most_awake;
 }
 
 bool Crew::is_needed(const Worker& worker) const {

@@ -55,7 +55,7 @@ class Crew {
     void take(Precedence wanted);
     bool serves_short_steps();
     bool should_run_rounds();
-    void wake_ranks(std::size_t most_awake);
+    bool wake_ranks(std::size_t most_awake);
 
     // Whether `test` holds for the port of each slot that has one.
     template <class Test>

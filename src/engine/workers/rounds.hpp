@@ -4,6 +4,10 @@
 // at once, since other ranks have work meanwhile. So their worker runs only at the end of a round.
 // It sends all that the round has produced, answers included, in one piece for each link, and wakes
 // the ranks whose waits are over. See journal/rounds.md.
+//
+// A network costs less for each byte when it gets them in bursts. While ranks queue for the core,
+// at either end of a link, delay costs nothing. So the link's bulk then leaves only on a beat of
+// several rounds. See journal/dense-step.md.
 #pragma once
 
 #include <algorithm>
@@ -22,10 +26,14 @@ class Rounds {
   static constexpr std::size_t kBatches = 4;
   static constexpr Time kShortest = 200us;
   static constexpr Time kLongest = 8ms;
+  static constexpr int kRoundsPerBeat = 3;
   static constexpr Time kPeriodPerRank = 2ms;
 
   // Zero if ranks wait too briefly, or hardly any has begun a wait.
   Time length() const { return length_; }
+  Time beat() const { return kRoundsPerBeat * length_; }
+  // Rounds and beats end on multiples of their lengths, so that a machine's workers send together.
+  static Time end_of(Time length, Time now) { return now - now % length + length; }
   // The most ranks that should be awake. The kernel may run them all before their worker.
   static std::size_t batch(std::size_t ranks) { return ranks / kBatches; }
 

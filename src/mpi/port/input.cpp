@@ -10,6 +10,7 @@
 #include "mpi/port/patience.hpp"
 #include "mpi/port/reserve.hpp"
 #include "mpi/port/threads.hpp"
+#include "mpi/port/unhurried.hpp"
 #include "mpi/port/waiting.hpp"
 #include "mpi/port/withdrawals.hpp"
 
@@ -118,8 +119,10 @@ void interrupt_round() {
 // Returns whether the core runs in rounds. Polling would then only take it from ranks with work.
 bool begin_wait(bool can_wait_for_round) {
   if (!channel.page->pacing.crowded) return false;
-  channel.mailbox->waits.fetch_add(1, std::memory_order_relaxed);
-  if (!can_wait_for_round) interrupt_round();
+  if (!Unhurried::is_this_thread()) {
+    channel.mailbox->waits.fetch_add(1, std::memory_order_relaxed);
+    if (!can_wait_for_round) interrupt_round();
+  }
   return channel.worker->runs_rounds.load();
 }
 

@@ -8,6 +8,7 @@
 #include "mpi/collective/collective.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/port/account.hpp"
+#include "mpi/port/unhurried.hpp"
 #include "mpi/state/state_call.hpp"
 #include "mpi/state/stopping.hpp"
 
@@ -158,6 +159,7 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
   Series& series = bring_to_front(offers, checkpoint::checked_name(name), now);
   series.left = 1;  // so that an error comes again
   const wire::CheckpointOffer offer{protected_bytes(), offers.pause.count(), offers.machines};
+  std::optional<port::Unhurried> unhurried(std::in_place);
   const Time advice(
       CheckpointCall(
           {.call = fresh_contexts(1), .task = Task::kAdvise, .name = series.name, .offer = offer})
@@ -171,6 +173,7 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
       Vote{series.name, step, now - series.met_at, now - series.saved_at, advice, true, advice < 0s,
            offers.save && offers.save->is_under_way()},
       combine);
+  unhurried.reset();
   if (!vote.unanimous) throw Error(MPI_ERR_ARG, "the ranks offered different names or steps");
   if (!vote.is_saving) offers.save.reset();
   if (!series.is_claimed) checkpoint::claim(comm, series.name, true);

@@ -6,18 +6,22 @@ constexpr std::size_t kSmallBacklog = 2 * Link::kAcknowledgeEvery;
 constexpr std::size_t kLargeBacklog = 8 << 20;
 constexpr std::size_t kLargeBacklogOfAnswers = 2 << 20;
 constexpr std::size_t kBacklogBudget = 32 << 20;
+// A frame waits for a beat, travels with its whole burst, and so does the answer.
+constexpr int kBeatsUnanswered = 4;
 
-bool Backlogs::is_congested(const SharedLink& shared, Now now) const {
+bool Backlogs::is_congested(const SharedLink& shared, const Turn& turn) const {
   if (!shared.link) return false;
   // A link that may be broken must not hold up the rank's traffic to others.
-  return is_backed_up(shared.link->out, kLargeBacklog, now) && context_.is_live(shared.id.peer) &&
-         !shared.link->is_stalled(now);
+  return is_backed_up(shared.link->out, kLargeBacklog, turn) && context_.is_live(shared.id.peer) &&
+         !shared.link->is_stalled(turn.now);
 }
 
-bool Backlogs::is_backed_up(const Outbound& out, std::size_t most, Now now) const {
+bool Backlogs::is_backed_up(const Outbound& out, std::size_t most, const Turn& turn) const {
   if (out.backlog() < kSmallBacklog) return false;
+  const Time now = turn.now.running;
   return out.backlog() >= most || over_budget_.load(std::memory_order_relaxed) ||
-         now.running - out.waiting_since().value_or(now.running) >= timing::kLongestQueueing;
+         now - out.waiting_since().value_or(now) >=
+             timing::kLongestQueueing + kBeatsUnanswered * turn.beat;
 }
 
 bool Backlogs::has_room(Turn& turn, Rank origin, Rank target, std::uint64_t& place) {
@@ -26,7 +30,7 @@ bool Backlogs::has_room(Turn& turn, Rank origin, Rank target, std::uint64_t& pla
   turn.start_writing(shared->mutex);
   if (!shared->link) return true;
   const Outbound& out = shared->link->out;
-  if (out.acknowledged_bytes() < place && is_backed_up(out, kLargeBacklogOfAnswers, turn.now)) {
+  if (out.acknowledged_bytes() < place && is_backed_up(out, kLargeBacklogOfAnswers, turn)) {
     shared->to_retry.insert(target);
     return false;
   }

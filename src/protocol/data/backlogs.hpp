@@ -11,7 +11,7 @@ class Backlogs {
   Backlogs(const Context& context, Links& links) : context_(context), links_(links) {}
 
   // Whether local ranks must wait with their records for that link, whose state is locked.
-  bool is_congested(const SharedLink& shared, Now now) const;
+  bool is_congested(const SharedLink& shared, const Turn& turn) const;
   // For Server::Host: whether the target may send the origin another share of answers.
   bool has_room(Turn& turn, Rank origin, Rank target, std::uint64_t& place);
 
@@ -20,7 +20,7 @@ class Backlogs {
   void end_tick();
 
  private:
-  bool is_backed_up(const Outbound& out, std::size_t most, Now now) const;
+  bool is_backed_up(const Outbound& out, std::size_t most, const Turn& turn) const;
 
   const Context& context_;
   Links& links_;

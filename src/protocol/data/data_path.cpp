@@ -1,5 +1,7 @@
 #include "protocol/data/data_path.hpp"
 
+#include <boost/container/small_vector.hpp>
+
 #include "base/invariant.hpp"
 #include "protocol/data/link_output.hpp"
 
@@ -58,9 +60,22 @@ void DataPath::flush(Turn& turn) {
     publish(turn);
     // The newest first: a grant that follows an unlock has more waiting on it than the unlock has.
     for (; !turn.links.empty(); turn.links.pop_back()) {
-      transmit(*turn.links.back(), turn.now, ends_, relays_, context_.transport);
+      transmit(*turn.links.back(), turn, ends_, relays_, context_.transport);
     }
   } while (relays_.pass_on(turn, input_));
+}
+
+void DataPath::flush_urgent(Turn& turn) {
+  const auto can_wait = [&](SharedLink* shared) {
+    const std::lock_guard lock(shared->mutex);
+    return shared->link && shared->link->out.has_bulk_or_will() &&
+           (turn.is_behind || shared->link->peer_is_behind(turn.now, 2 * turn.beat));
+  };
+  const auto bulk = std::partition(turn.links.begin(), turn.links.end(), std::not_fn(can_wait));
+  const boost::container::small_vector<SharedLink*, 16> held(bulk, turn.links.end());
+  turn.links.erase(bulk, turn.links.end());
+  flush(turn);
+  turn.links.assign(held.begin(), held.end());
 }
 
 void DataPath::tick(Turn& turn) {
@@ -78,7 +93,7 @@ void DataPath::tick(Turn& turn) {
 
 void DataPath::tick_link(Turn& turn, SharedLink& shared) {
   const std::lock_guard lock(shared.mutex);
-  outboxes_.move_line_if_due(shared, turn.now);
+  outboxes_.move_line_if_due(shared, turn);
   if (!shared.link) return;
   Link& link = *shared.link;
   link.tick(turn.now);
@@ -86,7 +101,8 @@ void DataPath::tick_link(Turn& turn, SharedLink& shared) {
   backlogs_.measure(shared);
   const bool overdue = link.out.release_overdue(turn.now.running - timing::kDatagramOverdue) ||
                        link.repeater.tick(link.out, turn.now.running);
-  if (relays_.reroute(shared, turn.now) || overdue || link.frame_due() || shared.route.batch_kept) {
+  const bool owes_frame = link.frame_due() && !shared.is_gathering(turn.now);
+  if (relays_.reroute(shared, turn.now) || overdue || owes_frame || shared.route.batch_kept) {
     shared.mark(turn);
   }
 }

@@ -43,6 +43,8 @@ class DataPath {
   void publish(Turn& turn);
   // The same, and ends a batch of input: whatever is ready for one link leaves in one frame.
   void flush(Turn& turn);
+  // The same, but a link with bulk waits for the next flush() if either end of it is behind.
+  void flush_urgent(Turn& turn);
 
   // Makes room for the directory's first `total` ranks.
   void add_ranks(std::size_t total);

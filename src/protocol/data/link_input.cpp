@@ -35,7 +35,7 @@ void LinkInput::receive(Turn& turn, LinkId id, Bytes frames, std::optional<Machi
     context_.peers[id.peer].echo.note(link.echo_for_all(), link.peer_link_generation());
   }
   relays_.note_arrival(*shared, frames.size(), relay, turn.now);
-  outboxes_.move_line_if_due(*shared, turn.now);
+  outboxes_.move_line_if_due(*shared, turn);
   if (const std::uint32_t link_generation = link.peer_link_generation();
       link_generation != shared->reclaimed_link_generation) {
     // Before anything that was held is applied: the peer may have given up on it.
@@ -85,7 +85,7 @@ void LinkInput::receive_piece(Turn& turn, LinkId id, Bytes piece) {
 }
 
 void LinkInput::apply_held(Turn& turn, SharedLink& shared) {
-  const Time until = turn.now.real + timing::kLongestInput;
+  const Time until = turn.now.real + timing::kLongestInput + turn.beat;
   turn.start_writing(shared.mutex);
   const Source source = Source{shared.id.peer + 1} << 32 | shared.reclaimed_link_generation;
   const Server::Arrival arrival{shared.reclaimed_link_generation, ++shared.deliveries, source};

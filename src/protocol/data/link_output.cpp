@@ -23,12 +23,14 @@ void repeat(SharedLink& shared, Now now, Transport& transport) {
 
 }  // namespace
 
-void transmit(SharedLink& shared, Now now, const EndLog& ends, Relays& relays,
+void transmit(SharedLink& shared, const Turn& turn, const EndLog& ends, Relays& relays,
               Transport& transport) {
+  const Now now = turn.now;
   const std::lock_guard lock(shared.mutex);
   shared.to_flush = nullptr;
   if (!shared.link) return;
   if (Relays::keeps_batch_back(shared, now)) return;
+  shared.link->set_behind(turn.is_behind);
   shared.link->flush(now, ends.is_up_to_date(shared));
   relays.reroute(shared, now);
   if (!shared.route.relay) {

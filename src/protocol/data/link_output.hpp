@@ -6,7 +6,7 @@
 namespace tidelock::protocol::data {
 
 // Seals what the link has ready, and sends as much as is taken.
-void transmit(SharedLink& shared, Now now, const EndLog& ends, Relays& relays,
+void transmit(SharedLink& shared, const Turn& turn, const EndLog& ends, Relays& relays,
               Transport& transport);
 
 }  // namespace tidelock::protocol::data

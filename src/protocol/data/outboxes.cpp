@@ -175,21 +175,21 @@ bool Outboxes::pass(Turn& turn, const wire::Record& record) {
 bool Outboxes::must_wait(Turn& turn, SharedLink& shared, Rank sender) {
   turn.start_writing(shared.mutex);
   if (!shared.link) return false;  // a closed link has no ticks, so its line would never move
-  if (shared.line.empty() && !backlogs_.is_congested(shared, turn.now)) return false;
+  if (shared.line.empty() && !backlogs_.is_congested(shared, turn)) return false;
   if (std::ranges::find(shared.line, sender) == shared.line.end()) shared.line.push(sender);
   return true;
 }
 
 // Answers alone can keep a link congested. The line then gets half of what the link carries.
-void Outboxes::move_line_if_due(SharedLink& shared, Now now) {
+void Outboxes::move_line_if_due(SharedLink& shared, const Turn& turn) {
   if (shared.line.empty() || shared.line_queued) return;
   if (shared.link) {
     const std::uint64_t carried = shared.link->out.acknowledged_bytes();
-    if (backlogs_.is_congested(shared, now) && carried - shared.line_paid_at < 4 * kShare) return;
+    if (backlogs_.is_congested(shared, turn) && carried - shared.line_paid_at < 4 * kShare) return;
     shared.line_paid_at = carried;
   }
   shared.line_queued = true;
-  chores_.add([this, &shared](Turn& turn) { move_line(turn, shared); });
+  chores_.add([this, &shared](Turn& later) { move_line(later, shared); });
 }
 
 void Outboxes::move_line(Turn& turn, SharedLink& shared) {
@@ -203,7 +203,7 @@ void Outboxes::move_line(Turn& turn, SharedLink& shared) {
   }
   state.lock();
   shared.line_queued = false;
-  move_line_if_due(shared, turn.now);
+  move_line_if_due(shared, turn);
 }
 
 }  // namespace tidelock::protocol::data

@@ -29,7 +29,7 @@ class Outboxes {
   // Passes on the last records of a rank that has ended.
   void close(Turn& turn, Rank rank);
   // The link's state must be locked.
-  void move_line_if_due(SharedLink& shared, Now now);
+  void move_line_if_due(SharedLink& shared, const Turn& turn);
 
  private:
   SharedLink* link_for(LocalRank& sender, const wire::Header& header);

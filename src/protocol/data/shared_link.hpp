@@ -29,8 +29,12 @@ struct SharedLink {
 
   // The turn will send what the link has ready. It must hold `mutex`.
   void mark(Turn& turn) {
-    if (std::exchange(to_flush, &turn) != &turn) turn.links.push_back(this);
+    if (std::exchange(to_flush, &turn) == &turn) return;
+    turn.links.push_back(this);
+    gathers_until = turn.beat != Time{} ? turn.now.real + 2 * turn.beat : Time{};
   }
+  // Whether a turn is gathering a burst for it, and is not late.
+  bool is_gathering(Now now) const { return to_flush != nullptr && now.real < gathers_until; }
   // Space for the record's body, with no End ahead of it. The link must be open.
   std::byte* start_record(const wire::Header& header, Now now) {
     return wire::start_record(link->append(wire::record_bytes(header.body_bytes), now), header);
@@ -47,6 +51,7 @@ struct SharedLink {
   std::size_t log_sent = 0;                     // a position in the log of ends
   boost::container::flat_set<Rank> to_retry;    // whose servers wait for its next frame
   const Turn* to_flush = nullptr;               // a turn that will
+  Time gathers_until{};
   Route route;
   Fifo<Rank> line;                 // local ranks that found it congested
   std::uint64_t line_paid_at = 0;  // the bytes acknowledged when the line last moved

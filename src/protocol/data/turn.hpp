@@ -28,6 +28,8 @@ struct Turn {
 
   Now now;
   Time served_at{};             // when a request, a reply or a message last came
+  Time beat{};                  // the longest that it holds bulk back, if its worker runs rounds
+  bool is_behind = false;       // many ranks are ready, and wait for that worker's core
   bool follows_copies = false;  // its last record was about early copies
   LocalRank* target = nullptr;  // whose server is locked
   Mutex* writing = nullptr;     // the lock of the space that was last handed out

@@ -22,7 +22,7 @@ struct FrameHeader {
   std::uint8_t hears_datagrams = 0;  // some of the receiver's have reached the sender lately
   std::uint16_t datagram_port = 0;   // where the sender takes them, if anywhere
   std::uint8_t ends = 0;
-  std::uint8_t unused = 0;
+  std::uint8_t behind = 0;    // the sender has work queued, so bulk may come in bursts
   std::uint64_t arrived = 0;  // the last of the receiver's frames that the sender has taken in
 };
 static_assert(sizeof(FrameHeader) == 56);

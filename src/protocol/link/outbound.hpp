@@ -55,6 +55,7 @@ class Outbound {
   std::size_t backlog() const { return backlog_; }
   std::uint64_t acknowledged_bytes() const { return acknowledged_bytes_; }
   bool has_bulk() const { return backlog_ >= kLeastBulk; }
+  bool has_bulk_or_will() const { return backlog_ + open_.size() >= kLeastBulk; }
   // When the oldest unacknowledged frame with records was sealed.
   std::optional<Time> waiting_since() const;
   void trim() {
