@@ -51,7 +51,7 @@ Three rules were weighed for when to hold bulk back.
 - **Always.** It gained no more than the next rule (643 against 661), and would delay jobs with idle cores.
 - **While a quarter of a core's ranks are ready, at either end.** Chosen. A delay that empties that queue ends itself. It takes a byte in the frame, since the machine that sets the pace gains as much from bursts that come in.
 
-A link without bulk is never held, so a queue's round trips to other machines take as long as before.
+A link without bulk is never held, so a queue's round trips to other machines take as long as before. Nor is one with the engine's own records, since the limit on copies under way is sized by their round trip.
 
 ## The result
 

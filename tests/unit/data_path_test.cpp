@@ -313,6 +313,14 @@ TEST_F(Beats, HoldOnlyBulk) {
   EXPECT_EQ(there.delivered[1], 1);
 }
 
+TEST_F(Beats, HoldNoRecordOfTheEngineItself) {
+  here.turn.is_behind = true;
+  ASSERT_FALSE(here.send_in_round(0, kBulk));
+  here.data.links().tell_engine(here.turn, 1, Settle{{.topic = checkpoint::Order::kTopic}});
+  EXPECT_TRUE(here.send_in_round(0, kBulk));
+  EXPECT_FALSE(here.send_in_round(0, kBulk));
+}
+
 TEST_F(Beats, AreKeptForAPeerOnlyWhileItSaysThatItIsBehind) {
   there.turn.is_behind = true;
   there.send_messages(kEach, 1, 8);

@@ -68,7 +68,7 @@ void DataPath::flush(Turn& turn) {
 void DataPath::flush_urgent(Turn& turn) {
   const auto can_wait = [&](SharedLink* shared) {
     const std::lock_guard lock(shared->mutex);
-    return shared->link && shared->link->out.has_bulk_or_will() &&
+    return shared->link && !shared->is_pressed && shared->link->out.has_bulk_or_will() &&
            (turn.is_behind || shared->link->peer_is_behind(turn.now, 2 * turn.beat));
   };
   const auto bulk = std::partition(turn.links.begin(), turn.links.end(), std::not_fn(can_wait));

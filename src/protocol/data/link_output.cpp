@@ -28,6 +28,7 @@ void transmit(SharedLink& shared, const Turn& turn, const EndLog& ends, Relays& 
   const Now now = turn.now;
   const std::lock_guard lock(shared.mutex);
   shared.to_flush = nullptr;
+  shared.is_pressed = false;
   if (!shared.link) return;
   if (Relays::keeps_batch_back(shared, now)) return;
   shared.link->set_behind(turn.is_behind);

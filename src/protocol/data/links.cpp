@@ -160,6 +160,7 @@ std::byte* Links::append(Turn& turn, LinkId id, const wire::Header& header) {
     turn.start_writing(shared->mutex);
     if (shared->link) {
       shared->mark(turn);
+      shared->is_pressed |= !wire::is_reply(header.kind);
       return append_to(*shared, header, turn.now);
     }
   }

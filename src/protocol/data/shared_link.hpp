@@ -52,6 +52,7 @@ struct SharedLink {
   boost::container::flat_set<Rank> to_retry;    // whose servers wait for its next frame
   const Turn* to_flush = nullptr;               // a turn that will
   Time gathers_until{};
+  bool is_pressed = false;  // it has records of the engine's own, which wait for no beat
   Route route;
   Fifo<Rank> line;                 // local ranks that found it congested
   std::uint64_t line_paid_at = 0;  // the bytes acknowledged when the line last moved
