@@ -126,6 +126,10 @@ void Node::dismiss_ranks() {
 }
 
 void Node::exit() {
+  if (state_of(id) == protocol::MachineState::kRetired) {
+    simulation_.statistics.note("stay of a retired machine, s",
+                                seconds(simulation_.scheduler.now() - left_at_));
+  }
   simulation_.later.job_ended(*this, *verdict_);
   attempts_ ? attempts_->job_ended(*verdict_) : simulation_.outcome.job_ended(id, *verdict_);
   for (MachineId other = 0; other < directory_.machines(); ++other) {
@@ -201,6 +205,7 @@ void Node::read_fates(Rank rank, const wire::Record& record, std::uint32_t& hear
 
 void Node::machine_changed(MachineId machine, protocol::MachineState state) {
   if (is_parted(state)) connections_.drop(machine);
+  if (machine == id) left_at_ = simulation_.scheduler.now();
   simulation_.attempts.machine_changed(id, machine, state);
   if (state == protocol::MachineState::kRetired) simulation_.arrivals.retired(*this, machine);
   simulation_.membership.machine_changed(id, machine, state);

@@ -84,6 +84,7 @@ class Node final : protocol::Machine::Host {
   void admission_refused(std::uint64_t token, const std::string& why) override;
 
   bool is_established_ = false;
+  Time left_at_{};
   Time joined_at_{};
 
   struct Datagram {

@@ -33,6 +33,11 @@ def test_all_machines_but_one_retire_at_once(mpi):
     assert figure(output, "retirements that the first machine saw") == 23 * 20
 
 
+def test_no_retired_machine_stays_for_neighbours_that_have_retired_since(mpi):
+    output = simulate(mpi, "exodus", "--machines", 24, "--seeds", 40)
+    assert figure(output, "stay of a retired machine, s", "most") < 2
+
+
 def test_a_job_outlives_its_machines_many_times_over(mpi):
     output = simulate(mpi, "storm", "--machines", 12, "--trials", 50)
     assert figure(output, "machines that retired") == 16

@@ -53,6 +53,15 @@ Json description_from(const Survey::Respondent& respondent) {
   return job;
 }
 
+// In an old job, hundreds of the first machines may have fallen silent for good.
+std::vector<Callee> from_both_ends(const std::vector<Callee>& callees) {
+  if (callees.size() <= kAskedAtOnce) return callees;
+  std::vector<Callee> mixed;
+  for (std::size_t i = 0; i < callees.size(); ++i)
+    mixed.push_back(callees[i % 2 == 0 ? i / 2 : callees.size() - 1 - i / 2]);
+  return mixed;
+}
+
 Contact ask(const Key& key, const std::vector<Callee>& callees, const std::string& first_name) {
   std::string trouble;
   std::optional<Json> from_leaver;
@@ -125,7 +134,7 @@ Contact contact_job(const Choice& choice) {
   }
   const JobNote note = choose_job(choice.job);
   const std::vector<Callee> callees = callees_of(note.id, note.hosts);
-  if (choice.host.empty()) return ask(note.key, callees, note.hosts[0].name);
+  if (choice.host.empty()) return ask(note.key, from_both_ends(callees), note.hosts[0].name);
   // A host that has joined again keeps its name.
   const auto host = std::ranges::find(note.hosts.rbegin(), note.hosts.rend(),
                                       plain_host(choice.host), &Host::name);
