@@ -202,6 +202,8 @@ class Loop final : public Engine, Machine::Host {
     for (const Rank rank : directory_.ranks_of(world, self_)) kill_rank(rank);
   }
   void world_ended(WorldId world, const Verdict& /*verdict*/) override {
+    for (const auto& [slot, heap] : heaps_of_attempts_[world]) arena_.scrap_heap_end(slot, heap);
+    heaps_of_attempts_.erase(world);
     supervisor_.world_ended(world);
   }
   void kill_rank(Rank rank) override;
@@ -235,6 +237,7 @@ class Loop final : public Engine, Machine::Host {
   CoreMeter core_meter_;
   Time trim_at_ = read_clock() + timing::kTrimHeapEvery;
   Time last_trim_for_deaths_{};
+  std::map<WorldId, std::vector<std::pair<SlotId, std::uint64_t>>> heaps_of_attempts_;
   std::optional<Verdict> verdict_;
   bool ranks_started_ = false;
   DatagramSocket datagrams_;
@@ -428,6 +431,7 @@ void Loop::rank_ended(Rank rank, int wait_status) {
   const SlotId slot = directory_.slot_of(rank);
   const std::uint64_t heap = arena_.heap_of(slot);  // before the slot can pass on
   const RankPort* port = ports_.find(rank);
+  if (attempts_ != nullptr) heaps_of_attempts_[directory_.world_of(rank)].emplace_back(slot, heap);
   std::vector<wire::SharedBlock> abandoned;
   if (port != nullptr && !port->has_forked_with_shared())
     abandoned = shared_blocks_.rank_ended(rank);

@@ -48,6 +48,9 @@ int main(int argc, char** argv) {
   MPIX_State_restore(MPI_COMM_WORLD, name.c_str(), &step);
   CHECK_EQ(saved_by, attempt - 1);
   MPIX_State_save(MPI_COMM_WORLD, name.c_str(), saved_by = attempt);
+  std::vector<double> terms(16384, 1);
+  for (long left = number("sums", 0); left > 0; --left)
+    MPI_Allreduce(MPI_IN_PLACE, terms.data(), 16384, MPI_DOUBLE, MPI_MAX, MPI_COMM_WORLD);
   barrier();
 
   MPI_Win win = MPI_WIN_NULL;

@@ -1,6 +1,7 @@
 """A job whose team has started again so often that its first attempts are erased."""
 
 import re
+from pathlib import Path
 
 import pytest
 
@@ -30,3 +31,22 @@ def test_a_new_machine_takes_over_a_team_and_a_report_outlives_its_origin(teams,
     (teams.home / "go").touch()
     job.wait()
     assert teams.attempts() == {0: 1, 1: LAST + 1}
+
+
+def shared_kib(rank):
+    """Of its machine."""
+    engine = re.search(r"PPid:\s*(\d+)", Path(f"/proc/{rank.pid}/status").read_text())[1]
+    arenas = (
+        each for each in Path(f"/proc/{engine}/fd").iterdir() if "memfd" in str(each.resolve())
+    )
+    return next(arenas).stat().st_blocks // 2
+
+
+def test_a_killed_attempt_leaves_no_buffer_of_its_collectives(teams, mpi):
+    """Each would leave 670 KiB."""
+    options = "-n 8 --team-size 4 --machines 2"
+    job = teams.start(options, mpi.program("teams/old_age"), "last=16", "sums=50")
+    calm, struck = teams.places(0)[0], teams.places(1, 16)[0]
+    eventually(lambda: shared_kib(struck) < shared_kib(calm) + 4096)
+    (teams.home / "go").touch()
+    job.wait()

@@ -6,6 +6,7 @@
 #include "base/format.hpp"
 #include "base/memory_limits.hpp"
 #include "base/pid_namespace.hpp"
+#include "wire/heap_end.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -195,7 +196,14 @@ Mapping Arena::open_mailbox(const Directory& directory, Rank rank) {
 }
 
 void Arena::scrap_heap(SlotId slot, std::uint64_t heap) {
-  if (heap != 0) slots_[number_of(slot)].scrap = scrapper_.scrap(heap, heaps_.own_bytes);
+  const std::uint64_t bytes = heaps_.own_bytes - wire::bytes_at_heap_end(heaps_);
+  if (heap != 0) slots_[number_of(slot)].scrap = scrapper_.scrap(heap, bytes);
+}
+
+void Arena::scrap_heap_end(SlotId slot, std::uint64_t heap) {
+  const std::uint64_t bytes = wire::bytes_at_heap_end(heaps_);
+  if (heap != 0 && bytes > 0)
+    slots_[number_of(slot)].scrap = scrapper_.scrap(heap + heaps_.own_bytes - bytes, bytes);
 }
 
 void Arena::scrap_mailbox(std::uint64_t offset) { scrapper_.scrap(offset, kMailboxBytes); }

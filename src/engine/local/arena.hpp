@@ -44,6 +44,8 @@ class Arena {
   std::uint64_t heap_of(SlotId slot) const { return slots_[number_of(slot)].heap; }
   // Starts to free what an ended rank allocated for itself. Its windows must be closed first.
   void scrap_heap(SlotId slot, std::uint64_t heap);
+  // That leaves the heap's end, for an attempt's other ranks: see wire/heap_end.hpp.
+  void scrap_heap_end(SlotId slot, std::uint64_t heap);
   bool is_scrapped(SlotId slot) const { return scrapper_.is_done(slots_[number_of(slot)].scrap); }
   void scrap_mailbox(std::uint64_t offset);
   // The same for the last time. Where `ulimit -f` leaves few offsets, a later rank may then get it.

@@ -12,6 +12,9 @@
 #include "mpi/core/error.hpp"
 #include "mpi/memory/forks.hpp"
 #include "mpi/port/channel.hpp"
+#include "mpi/port/teams.hpp"
+#include "mpi/port/worlds.hpp"
+#include "wire/heap_end.hpp"
 
 namespace tidelock::mpi::memory {
 namespace {
@@ -20,6 +23,7 @@ using port::channel;
 
 auto& blocks = *new std::map<const std::byte*, const Block*>;
 std::uint64_t own_heap_used = 0;
+std::uint64_t heap_end_used = 0;
 auto& given_back = *new std::map<std::uint64_t, std::uint64_t>;  // starts, by their ends
 
 Error no_memory(std::int64_t bytes) {
@@ -36,7 +40,7 @@ void check_plausible(std::int64_t bytes) {
 
 std::optional<std::uint64_t> take_own(std::uint64_t pages) {
   const wire::Heaps& heaps = channel.page->heaps;
-  if (pages > heaps.own_bytes - own_heap_used) return std::nullopt;
+  if (pages > heaps.own_bytes - wire::bytes_at_heap_end(heaps) - own_heap_used) return std::nullopt;
   return channel.mailbox->own_heap + std::exchange(own_heap_used, own_heap_used + pages);
 }
 
@@ -92,6 +96,10 @@ std::uint64_t Block::reserve(std::int64_t bytes, Owner owner) {
 
 // Such blocks are never given back, so they leave most of the heap to windows.
 std::optional<std::uint64_t> Block::reserve_spare(std::int64_t bytes) {
+  const wire::Heaps& heaps = channel.page->heaps;
+  if ((port::team_count() > 0 || port::is_in_ensemble()) &&
+      heap_end_used + whole_pages(bytes) <= wire::bytes_at_heap_end(heaps))
+    return channel.mailbox->own_heap + heaps.own_bytes - (heap_end_used += whole_pages(bytes));
   if (channel.page->shared_heap_used + bytes > shared_heap_bytes() / 4) return std::nullopt;
   return channel.page->take_shared(whole_pages(bytes));
 }
