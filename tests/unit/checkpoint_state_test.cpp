@@ -258,6 +258,17 @@ TEST(CheckpointPacer, WaitsForANameThatHasMetOnlyOnce) {
   EXPECT_EQ(pacer.debts().size(), 2);
 }
 
+TEST(CheckpointPacer, SuchANameDoesNotKeepARankFromLeaving) {
+  Pacer pacer(60s, 0s, [](std::size_t) { return true; });
+  pacer.advise(0, {}, 0s, Name::of("spin-up"));
+  for (Time now = 1s; now < 40s; now += 1s) pacer.advise(0, {}, now, Name::of("often"));
+  pacer.ask_to_save(0);
+  ASSERT_FALSE(pacer.advise(0, {}, 40s, Name::of("often")));
+  pacer.save_began(0, Name::of("often"));
+  pacer.save_ended(0, true, Name::of("often"));
+  EXPECT_FALSE(pacer.owes_save(0));
+}
+
 TEST(CheckpointPacer, TheEndOfATaskEndsOnlyItsOwnName) {
   Pacer pacer(60s, 0s, [](std::size_t) { return true; });
   for (const char* name : {"totals", "storms/1"}) pacer.advise(0, {}, 0s, Name::of(name));

@@ -62,7 +62,7 @@ void Pacer::enlist(Rank rank, const wire::CheckpointName& name) {
 
 // No call says that a name has had its last offer. It lapses when others go on meeting without it,
 // so a rank that hangs keeps all its debts. One that has met only once may be offered seldom, but
-// does not hold up the job's end.
+// does not hold up the job's end, or the rank's.
 Pacer::Series& Pacer::note_meeting(Saver& saver, const wire::CheckpointName& name, Time now) const {
   std::vector<Series>& all = saver.series;
   auto own = std::ranges::find(all, name, &Series::name);
@@ -76,9 +76,9 @@ Pacer::Series& Pacer::note_meeting(Saver& saver, const wire::CheckpointName& nam
   own->has_lapsed = false;
   own->has_met = true;
   own->is_asked |= saver.is_asked;
+  const Time unknown_gap = is_over_ || saver.is_leaving ? 0s : kUnknownGap;
   for (Series& each : all) {
-    const Time gap =
-        std::max(each.gap.value_or(is_over_ ? 0s : kUnknownGap), own->gap.value_or(0s));
+    const Time gap = std::max(each.gap.value_or(unknown_gap), own->gap.value_or(0s));
     each.has_lapsed |= now - each.met_at > 2 * gap + kLapsesAfter;
   }
   return *own;
@@ -218,6 +218,7 @@ void Pacer::ask(Saver& saver) {
 
 void Pacer::ask_to_save(Rank rank) {
   const std::lock_guard lock(mutex_);
+  savers_[rank].is_leaving = true;
   ask(savers_[rank]);
 }
 

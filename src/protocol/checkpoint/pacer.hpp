@@ -59,7 +59,8 @@ class Pacer {
   bool offers(Rank rank);
   // The state of all ranks that offer, or none if no rank does.
   std::optional<std::uint64_t> offered_bytes();
-  // Its group saves each name at its next meeting, and again until a save is done.
+  // Before the rank is ended. Its group saves each name at its next meeting, and again until a save
+  // is done.
   void ask_to_save(Rank rank);
   // False once each name that it still offers has a save that began after ask_to_save(), or the
   // rank has ended.
@@ -86,6 +87,7 @@ class Pacer {
   struct Saver {
     bool is_enlisted = false;
     bool offers = false;
+    bool is_leaving = false;
     bool is_asked = false;  // and has saved no name since
     std::vector<Series> series;
     ContextId group = 0;
