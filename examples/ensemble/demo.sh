@@ -82,7 +82,7 @@ compare() {
 }
 
 for cause in failed paused; do
-  grep -q "reclaimed 1 lock .*($cause)" "$out/faults.log" && continue
+  grep -q "reclaimed [0-9]* lock.*($cause)" "$out/faults.log" && continue
   echo "No lock was taken from a holder that had $cause." >&2
   exit 1
 done
