@@ -52,9 +52,14 @@ void Machine::catch_up(WorldId world, const EarlierNews& missed) {
   const WorldId family = directory_.world(world).family;
   if (failures_.contains(family))
     tell(added, wire::Fates{wire::Fate::kFailed, failures_.at(family)});
+  // An attempt has no use for the other machines that the job has lost, which may be thousands.
+  std::set<MachineId> homes;
+  for (Rank rank = directory_.world(world).first; rank < directory_.world(world).end; ++rank)
+    homes.insert(directory_.machine_of(rank));
   for (MachineId machine = 0; machine < peers_.size(); ++machine) {
     const Peer& peer = peers_[machine];
-    if (peer.told) tell(added, *peer.told);
+    const bool is_stranger = is_ensemble() && is_final(peer.state) && !homes.contains(machine);
+    if (peer.told && !is_stranger) tell(added, *peer.told);
     if (peer.state != MachineState::kLive && !is_final(peer.state)) {
       tell(added, wire::Silence{machine, 1});
     }
