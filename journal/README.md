@@ -255,6 +255,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [chance-checkpoints-and-slurm](checks/chance-checkpoints-and-slurm.md) | Failures by chance in the tests of checkpoints, the launcher and Slurm |
 | [chance-members-and-signals](checks/chance-members-and-signals.md) | Failures by chance in the tests of members and signals |
 | [margins-of-links](checks/margins-of-links.md) | Failures by chance: the margins of links, machines and health |
+| [first-users-of-folders-and-the-example](checks/first-users-of-folders-and-the-example.md) | A first user's trials of kept saves, members' saves, silences and the example |
 | [first-users-of-teams](checks/first-users-of-teams.md) | A first user's trials of teams, State and queues |
 | [teams-and-queues-recorded](checks/teams-and-queues-recorded.md) | Teams, State, mirrored windows and queues, recorded under faults |
 | [testers-of-the-fifth-landing](checks/testers-of-the-fifth-landing.md) | Testers of the fifth landing |
