@@ -58,7 +58,7 @@ That came later: see [joining](joining.md).
 
 ## What still grows
 
-[A later entry](costs-that-grow.md) has the present figures.
+[A later entry](age.md) has the present figures.
 
 - The first world's family is never forgotten, so its news and Ends grow with each death and revocation, as before.
 - Each new link replays every amendment, of about 100 bytes each. It could skip those that the peer's heartbeats show it to have.
