@@ -1,4 +1,4 @@
-"""Shows that the rules for `takers` can fail: python3 -m churn.forgeries FOLDER...
+"""Shows that the rules can fail: python3 -m churn.forgeries FOLDER...
 
 Each forgery changes a sound run's records as a defect would have, and must break its promise."""
 
@@ -7,17 +7,17 @@ import sys
 from itertools import pairwise
 from pathlib import Path
 
-from churn import mirror_rules, task_rules
+from churn import keeper_rules, mirror_rules, surge, taker_rules, task_rules
 from churn.job import read_all
-from churn.taker_rules import judge
+from churn.run import LOADS
 from churn.verdict import grouped
 
 FORGERIES = {}
 
 
-def breaks(promise):
+def breaks(promise, rules=taker_rules):
     def register(forge):
-        FORGERIES[forge] = promise
+        FORGERIES[forge] = promise, rules.judge
 
     return register
 
@@ -147,18 +147,118 @@ def slow_takeover(by):
         each.end += 3 * (each.end - each.start > 3)
 
 
+def kept_saves(by, how):
+    """The saves of the first keeper in the folder of a job that ended in that way."""
+    job = first(by["end"], lambda each: each.how == how).job
+    saves = first(by["listing"], lambda each: each.job == job).saves
+    name = next(each["name"] for each in saves if "own" in each["name"])
+    return saves, [each for each in saves if each["name"] == name]
+
+
+@breaks(keeper_rules.LATEST, keeper_rules)
+def stale_restore(by):
+    first(by["restore"], lambda each: each.step > 9 and each.writer != each.taker).step -= 9
+
+
+@breaks("a restore gives a whole save, or changes nothing", keeper_rules)
+def torn_restore(by):
+    first(by["restore"]).wrong = 1
+
+
+@breaks(keeper_rules.DROPPED, keeper_rules)
+def dropped_save_returns(by):
+    drop = first(by["drop"])
+    restore = first(by["restore"], lambda each: each.taker == drop.taker and each.start > drop.end)
+    restore.writer, restore.step = drop.taker, 1
+
+
+@breaks(keeper_rules.FROM_DISK, keeper_rules)
+def restore_before_is_ignored(by):
+    first(by["shape"], lambda each: each.before).before = None
+
+
+@breaks(keeper_rules.SYNCED, keeper_rules)
+def last_save_not_written(by):
+    kept_saves(by, "finalize")[1][0]["step"] -= 20
+
+
+@breaks(keeper_rules.KEPT, keeper_rules)
+def too_many_kept(by):
+    saves, own = kept_saves(by, "finalize")
+    saves += own * 5
+
+
+@breaks(keeper_rules.FORGOTTEN, keeper_rules)
+def done_member_keeps_its_save(by):
+    member = first(by["members"][::-1]).done[0]
+    for listing in by["listing"]:
+        listing.saves.append({"name": f"#{member}/own", "step": 1})
+
+
+@breaks("the folder is undamaged", keeper_rules)
+def damaged_folder(by):
+    first(by["listing"]).status = 1
+
+
+@breaks(keeper_rules.CLAIMED, keeper_rules)
+def claim_is_forgotten(by):
+    next(iter(by["trespass"])).error = 0
+
+
+@breaks(keeper_rules.ROOM, keeper_rules)
+def no_memory_beside_plenty(by):
+    first(by["state_save"]).error = 39
+
+
+@breaks(keeper_rules.ERRORS, keeper_rules)
+def stranger_gets_an_error(by):
+    first(by["restore"]).what = "error"
+
+
+@breaks(keeper_rules.RETIRED, keeper_rules)
+def drain_never_ends(by):
+    first(by["fault"], lambda each: each.kind == "drain")
+    for each in by["machine_retired"]:
+        each.what = "forged"
+
+
+@breaks("a save or restore waits at most 5 s", keeper_rules)
+def save_waits_out_a_silence(by):
+    for each in by["state_save"]:
+        each.end += 3 * (each.end - each.start > 3)
+
+
+@breaks("the status is right", keeper_rules)
+def keepers_fail(by):
+    end = first(by["end"][::-1])
+    end.statuses, end.status = [1], 1
+
+
+@breaks("the answer is the calm run's", surge)
+def other_answer(by):
+    by["answer"][-1].answers = ["0"]
+
+
+@breaks("the status is right", surge)
+def example_fails(by):
+    by["end"][-1].statuses = [1]
+
+
 def main():
-    caught = dict.fromkeys(FORGERIES, 0)
-    for folder in sys.argv[1:]:
+    judges = {folder: LOADS[Path(folder).name.rsplit("-", 2)[0]][1] for folder in sys.argv[1:]}
+    caught = {forge: False for forge, (_, judge) in FORGERIES.items() if judge in judges.values()}
+    for folder, judge in judges.items():
         records = read_all(Path(folder))
         already = {promise for _, promise in judge(records).broken}
-        for forge, promise in FORGERIES.items():
-            if caught[forge] or promise in already:
+        for forge, (promise, its_judge) in FORGERIES.items():
+            if its_judge is not judge or caught[forge] or promise in already:
                 continue
             forged = [copy.copy(each) for each in records]
             for each in forged:
                 if hasattr(each, "values"):
                     each.values = list(each.values)
+                if each.what == "listing":
+                    each.saves = copy.deepcopy(each.saves)
             try:
                 forge(grouped(forged, "what"))
             except StopIteration:

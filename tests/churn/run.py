@@ -8,7 +8,7 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from churn import ensemble, model, rules, taker_rules, takers
+from churn import ensemble, keeper_rules, keepers, model, rules, surge, taker_rules, takers
 from churn.job import read_all
 from churn.verdict import Verdict
 from harness.launcher import Launcher
@@ -19,6 +19,12 @@ LOADS = {
     "teams": (takers.run_teams, taker_rules.judge),
     "teams-on-hosts": (takers.run_teams_on_hosts, taker_rules.judge),
     "lone-takers": (takers.run_lone_takers, taker_rules.judge),
+    "keepers": (keepers.run, keeper_rules.judge),
+    "lone-keepers": (keepers.run_alone, keeper_rules.judge),
+    "old-keepers": (keepers.run_old, keeper_rules.judge),
+    "large-keepers": (keepers.run_large, keeper_rules.judge),
+    "members": (keepers.run_members, keeper_rules.judge),
+    "surge": (surge.run, surge.judge),
 }
 
 

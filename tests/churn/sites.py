@@ -79,7 +79,6 @@ class Hosts(StandIns):
     """Each has its own mpiexec. With `paired`, two hosts share each failure domain."""
 
     FAULTS = ("crash",) * 4 + ("freeze", "cut", "cut", "deaf", "mute", "pair", "resets")
-    STATUSES = {"finalize": [0], "sigterm": [143]}  # each host drains by itself
 
     def __init__(self, launcher, folder, random, net, paired):
         super().__init__(launcher, folder, random)
@@ -142,6 +141,6 @@ class Hosts(StandIns):
 
     def statuses(self):
         """Of the machines that stayed to the end."""
-        ends = [each for each in self.seen("job_ended") if each.majority or each.status == 143]
+        ends = [each for each in self.seen("job_ended") if each.majority or each.status == 75]
         stayed = {each.seen_by for each in ends} & set(self.members().values())
         return sorted({self.shares[host].wait(check=False).returncode for host in stayed}) or [-1]

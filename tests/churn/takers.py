@@ -21,6 +21,8 @@ ENDGAME = ("begin_gather", "gather", "begin_finalize", "finalize")
 
 
 class Storm:
+    PROGRESS = "state_save"
+
     def __init__(self, job, shape):
         self.job, self.random, self.shape = job, job.random, shape
         self.round = 0
@@ -70,7 +72,8 @@ class Storm:
         self.undo, self.struck = [], set()
         self.await_record((), 0.7)
         eventually(lambda: self.is_ending() or self.is_whole(), story=self.job.story)
-        found = self.await_record(("state_save", "begin_finalize"), 0 if self.is_ending() else 60)
+        signs = (self.PROGRESS, "begin_finalize")
+        found = self.await_record(signs, 0 if self.is_ending() else 60)
         assert found or self.is_ending(), f"no progress: {self.job.story()}"
         self.await_record((), 0.5)
 
@@ -93,15 +96,15 @@ class Storm:
         if seconds:
             self.later(seconds, lambda: self.job.signal_process(pid, signal.SIGCONT))
 
-    def strike_machines(self, hosts):
+    def strike_machines(self, hosts, kind=None, seconds=None):
         job, start = self.job, time.time()
-        kind = self.random.choice(job.FAULTS)
+        kind = kind or self.random.choice(job.FAULTS)
         if (kind == "drain" and self.shape.alone) or (kind == "pair" and self.struck):
             kind = "crash"
         if kind == "pair":
             peers = [each for each in self.holders("ledger") if each and each != hosts[0]]
             hosts = [hosts[0], self.random.choice(peers)]
-        seconds = 0 if kind in ("crash", "drain") else self.random.choice(SECONDS)
+        seconds = 0 if kind in ("crash", "drain") else seconds or self.random.choice(SECONDS)
         groups = [-job.groups[host] for host in hosts]
 
         def send(number):
