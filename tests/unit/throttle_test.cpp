@@ -114,7 +114,7 @@ TEST(Throttle, AReceiverThatHasStoppedHoldsUpNoOther) {
   EXPECT_TRUE(queue.may_send(second));
 }
 
-TEST(Throttle, ARepairYieldsToARestoreAtItsReceiver) {
+TEST(Throttle, ARepairYieldsToARestoreAtEitherEnd) {
   SendQueue queue;
   Store store;
   SendQueue::Entry& repair = *queue.enter(store, SendQueue::Purpose::kRepair, 1);
@@ -126,6 +126,10 @@ TEST(Throttle, ARepairYieldsToARestoreAtItsReceiver) {
   queue.note_sent(repair, 2 * kPieceBytes);
   queue.note_credit(repair, kPieceBytes, 1ms, 3ms, false);
   EXPECT_TRUE(queue.may_send(repair));
+  queue.enter(store, SendQueue::Purpose::kRestore, 2);
+  queue.note_sent(repair, kPieceBytes);
+  queue.note_credit(repair, kPieceBytes, 1ms, 4ms, false);
+  EXPECT_FALSE(queue.may_send(repair));
 }
 
 }  // namespace

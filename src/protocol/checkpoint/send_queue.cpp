@@ -48,8 +48,8 @@ void SendQueue::note_credit(Entry& entry, std::int64_t bytes, Time round_trip, T
                             bool yields) {
   const std::lock_guard lock(mutex_);
   count(entry, -std::min(bytes, entry.under_way));
-  entry.yields = yields;
-  yields ? throttle_.note_rest() : throttle_.note_credit(bytes, round_trip, now);
+  entry.yields = yields || entries_.front().purpose == Purpose::kRestore;
+  entry.yields ? throttle_.note_rest() : throttle_.note_credit(bytes, round_trip, now);
   entry.is_throttled = false;  // its store is awake
   wake_after(entry.to);
 }

@@ -25,7 +25,7 @@ class SendQueue {
     const MachineId to;
     bool has_turn = false;
     bool is_throttled = false;
-    bool yields = false;  // to a restore that its receiver is taking
+    bool yields = false;  // to a restore at either end
     std::int64_t under_way = 0;
   };
 
