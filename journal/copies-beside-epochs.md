@@ -50,3 +50,20 @@ Four teams shared a machine, with 64 MiB of noise a rank, at 1 Gbit/s, and each 
 1. **One partner had all four copies.** Scattering by slot would multiply the pairs of losses that destroy a team's save, even where a team fills its machines and has one spare anyway. Scattering by name would fill machines unevenly. So the shift follows from the group's lowest slot on the machine.
 2. **A spare within a quarter of the job from the holder could not take the repair,** which is half of all spares. The bytes then crossed twice, one after the other. Letting the restore go first would have left one copy for twice as long. Now the spare takes the copy, and the other one moves afterwards. Small segments keep the old way, since they gain little, and are then fully safe when the restore returns.
 3. **Other names' repairs went to the spares too,** and took up to two thirds of their links. They now yield at the receiver.
+
+The holders send repairs too, so those yield at the sender as well. These are 12 teams of 4 ranks of 128 MiB, each over four machines, on 16 hosts at 1 Gbit/s. A segment takes 1.12 s. The figures are seconds from the crash until the last team has restored.
+
+| | On a busy host, two runs | On a quiet one, three runs | Over the limit |
+|---|--:|--:|--:|
+| Before | 5.9, 6.1 | | 5.4 |
+| With the three changes | 3.2, 3.3 | 2.4, 2.6, 2.6 | 2.3 when quiet |
+| Yielding at the sender too | | 1.8, 1.9, 1.9 | **1.7** |
+
+The target is 1.5, which the mean of the four teams meets, at 1.4. Starting again takes 0.15 s. The rest is presumably the piece that each repair still has under way, and the copy from the spare's store into the arrays, which begins only when the store has it all.
+A team that fills its machines gets one spare, so its limit is that one link.
+
+## The other rows
+
+**A save of ocean fields over a plain put,** by `large_state 64 3 FILE` with 8 ranks on two hosts at 1 Gbit/s, in one run each on a busy host: 0.76 to 0.89 for cs32, and 0.68 to 0.76 for biogeo. The target is 0.7. LZ4 leaves 0.66 and 0.51 of these files, and the capture, of 0.2 to 0.3 s, comes before any byte leaves.
+
+**The large job's recovery from eight crashes** needs its 138 machines, and was not measured.

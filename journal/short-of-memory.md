@@ -24,3 +24,17 @@ With two copies and an atomic commit, a job that is one team on two machines can
 - **A repair that is refused tries the next machine at once.** It used to wait a second for each, which was harmless while few machines were full.
 
 **A wrong guess.** At first only a receiver's refusal counted as a sign of rivals. In 1 of 21 simulated seeds a member passed its window on because of a rival, the others were full for good, and the save failed though it would have fitted a moment later.
+
+## Figures
+
+`saving_teams` with 256 MiB of noise a rank, six teams of four ranks that each fill a machine, and two spares. The machines were stand-ins on four busy cores, and `ulimit -d` held each engine to 2.6 GiB. One run made 27 saves with none put off, lost a machine, and restored the right bytes after 2.0 s. **The peak was 3.52** on every machine. A save paused its team for about 0.7 s where its captures fitted, and otherwise for 2 to 6 s.
+
+With memory to spare, peaks are as before: 5.06 for noise, and 3.1 to 3.7 for ocean fields, since drafts are then made at once and their memory is kept.
+
+## What stands in the way
+
+- A job that is one group needs five times its state in all, and two teams need four.
+- The rule that leaves room for ranks has only a unit test. `ulimit -d` does not count the ranks against their engine, so no run has met it.
+- Ranks wait for both copies, though they could go on once the first is whole. The save could then not start again if that holder were lost.
+- Nothing moves a settled copy to make room. If all free memory is on one machine, a save fails.
+- While many teams take turns, `tidelock save` and the save at `SIGTERM` take as long as all the turns do, which may outlast the grace.
