@@ -23,7 +23,7 @@ With two copies and an atomic commit, a job that is one team on two machines can
 - **Room for ranks.** A spare machine is the emptiest, so it would fill with copies, and the kernel would then kill the ranks that came to it.
 - **A repair that is refused tries the next machine at once.** It used to wait a second for each, which was harmless while few machines were full.
 
-**A wrong guess.** At first only a receiver's refusal counted as a sign of rivals. In 1 of 21 simulated seeds a member passed its window on because of a rival, the others were full for good, and the save failed though it would have fitted a moment later.
+**A wrong guess.** At first only a receiver's refusal counted as a sign of rivals. In 1 of 21 simulated seeds a member passed its window on because of a rival, the others were full for good, and the save failed though it would have fitted a moment later. Reading then showed two more such moments. An old copy that is about to be freed now counts as a rival, and a save fails only if it finds none twice in a row.
 
 ## Figures
 

@@ -114,7 +114,9 @@ TEST(CheckpointRoom, SavesThatBlockTakeTurns) {
         save.own_name = Name::of(std::to_string(rank));
         saves.push_back(&save);
       }
-      for (int i = 0; i < 300; ++i, story.run()) story.pass_time(100ms);
+      for (int i = 0; i < 1500; ++i, story.run(static_cast<int>(story.below(40))))
+        story.pass_time(100ms);
+      story.run();
       for (const ModelCall* save : saves) ASSERT_EQ(save->outcome, Outcome::kDone);
       ASSERT_EQ(story.memory(), 2 * kMachines * kSegment);
     }

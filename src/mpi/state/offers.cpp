@@ -137,8 +137,11 @@ bool save_in_turn(Comm& comm, Offers& offers, const wire::CheckpointOffer& offer
                   const Vote& vote) {
   const port::Spending spending(port::Use::kSaving);
   const Time began = read_clock();
-  CheckpointCall turn(
-      {.call = fresh_contexts(1), .task = Task::kReserve, .window = comm.context, .offer = offer});
+  CheckpointCall turn({.call = fresh_contexts(1),
+                       .task = Task::kReserve,
+                       .window = comm.context,
+                       .name = vote.name,
+                       .offer = offer});
   const bool has_turn = turn.await(nullptr).outcome == Outcome::kDone;
   if (!collective::allreduce_value(comm, has_turn, std::logical_and())) return false;
   StateCall save(comm,

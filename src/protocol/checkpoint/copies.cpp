@@ -45,6 +45,8 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
     if (Slot* slot = find(name, order.segment)) {
       slot->was_sure = false;
       slot->is_doubted = true;
+      if (Room& room = post_.host.room(); room.is_large(slot->settled_size()))
+        slot->hold = room.claim(name, 0);
       slot->next = order.next;
     }
     return answer(duty, Outcome::kDone);
@@ -67,6 +69,7 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   await_on_disk(slot, order.unwritten);
   const std::int64_t had = std::max(slot.settled_size(), slot.draft ? slot.draft->size() : 0);
   const bool was_filling = slot.draft && !slot.complete;
+  if (slot.has_whole_draft() && slot.draft->claim) slot.hold = slot.draft->claim;
   keep_only(slot, order.keep);
   slot.to_free += 2 * (had - slot.settled_size());  // its saves have left as much again
   if (was_filling) end_unwanted_inflows();
@@ -214,6 +217,7 @@ void Copies::work(Effort& allowance) {
       allowance -= kPerBlockFreed;
       continue;
     }
+    if (slot != nullptr) slot->hold.reset();
     const Serial held = slot == nullptr ? 0 : slot->settled;
     answer(duty, held == duty.order.keep ? Outcome::kDone : Outcome::kMissing);
     erase_if_empty({duty.name, duty.order.segment});

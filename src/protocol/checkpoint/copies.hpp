@@ -52,8 +52,9 @@ class Copies {
     bool is_doubted = false;
     bool is_first = false;
     bool is_saved = false;
-    SaveId unwritten;          // counted in Disk::awaited
-    std::int64_t to_free = 0;  // bytes of spare blocks that its saves will not use again
+    SaveId unwritten;             // counted in Disk::awaited
+    std::shared_ptr<Claim> hold;  // shows rivals that the old copy is about to be freed
+    std::int64_t to_free = 0;     // bytes of spare blocks that its saves will not use again
 
     bool passes_on() const { return shortage != Shortage::kNone; }
     bool has_whole_draft() const { return draft && complete; }

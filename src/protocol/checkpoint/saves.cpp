@@ -128,6 +128,9 @@ bool Registrar::note_saved_copy(StoreId store, const Order& order, const Answer&
 void Registrar::lack_memory() {
   Call& call = calls_.at(serving_);
   call.facts.was_crowded = had_rival_;
+  // Other saves may have moved their copies off the machines that refused first.
+  const bool is_again = std::exchange(call.lacked_alone, !had_rival_);
+  if (!had_rival_ && !is_again) return start_save_again(0s);
   if (!had_rival_ || call.facts.pause_ns != 0) return refuse_save(Outcome::kNoMemory);
   const std::uint64_t longest = kFirstWaitForRoom.count() << std::min(call.waits++, kMostDoublings);
   start_save_again(Time(1 + scramble(hash_of(name_) + round_) % longest));

@@ -27,7 +27,8 @@ class TermState {
     std::set<StoreId> present;  // those that have neither left nor failed
     Outcome outcome = Outcome::kNone;
     Facts facts;
-    int waits = 0;  // of a save, for memory
+    int waits = 0;              // of a save, for memory
+    bool lacked_alone = false;  // its last try found no memory, and no rival
   };
 
   // What the last round was for.

@@ -278,7 +278,7 @@ void CheckpointStores::pace(Turn& turn, Rank rank, const wire::CheckpointCall& c
     const auto interval = pacer_->advise(rank, call.offer, context_.clock.now().running, call.name);
     result.interval_ns = interval ? interval->count() : -1;
   } else if (!pacer_->reserve(rank, call.window, call.offer, context_.clock.now().running,
-                              room_->has_rival({}))) {
+                              room_->has_rival(call.name))) {
     result.outcome = Outcome::kNoMemory;
   }
   router_.tell(turn, rank, result);
