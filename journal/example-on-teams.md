@@ -65,7 +65,7 @@ The first guess was that random low bits stay random, and that this would do. Th
 ## What the runtime does not give
 
 - **A silent machine stops teams that it does not hit.** While one of the queue's three machines is silent, `MPIX_Queue_done` and `_take` wait. In the demo, whose members take a second, the whole job then did no step for over 3 s. The old design's queues, one for each pod, kept such a stall local. With members of minutes it reaches few teams.
-- **A queue cannot be closed early.** `--seconds` has to take each remaining task and record it as passed over. For 4,096 that took about 2 s. Such a run cannot be continued, so it is refused with a checkpoint folder.
+- **A queue cannot be closed early.** `--seconds` has to take each remaining task and record it as passed over. For 4,096 that took 1 to 2 s, and once ran a benchmark row on a very busy host into its limit, as far as we could tell, so those rows now have 512. Such a run cannot be continued, so it is refused with a checkpoint folder.
 - **A team cannot learn when its job began,** and only the environment tells it which job this is. The summary's clock therefore starts at the first step that counts, and leaves out a first attempt that was lost before any save.
 - **A dead holder's lock is not always seen to pass.** The team is killed as the news of the death spreads. With the target on another machine, the reclaim came first in 6 of 12 runs, and on the same machine in 30 of 30. Nothing depends on it, but the demo keeps those teams on one machine each. No script can strike within the queue's lock any more, since its epochs are single packets inside the library.
 - **A save fits only a team of its size.** A smaller team starts the member again. `MPIX_State_read` would allow better.

@@ -56,9 +56,13 @@ void MPIX_Queue_take(MPI_Comm comm, const char*, MPI_Count tasks, int result_byt
   *task = MPIX_TASK_NONE;
 }
 
+// A member that was passed over ends the answer, so no later one need be drawn.
 void MPIX_Queue_done(MPI_Comm comm, const char*, MPI_Count task, const void* result) {
   if (ensemble::rank_in(comm) != 0) return;
+  const std::int64_t beyond_all = std::int64_t{1} << 32;
   ensemble::epoch(queue, 0, [&] {
+    if (static_cast<const ensemble::Outcome*>(result)->is_passed_over())
+      MPI_Accumulate(&beyond_all, 1, MPI_INT64_T, 0, 0, 1, MPI_INT64_T, MPI_SUM, queue);
     MPI_Put(result, result_size, MPI_BYTE, 0, place_of(task), result_size, MPI_BYTE, queue);
   });
 }

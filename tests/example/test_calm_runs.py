@@ -101,5 +101,7 @@ def test_it_runs_on_mpich(mpi, network, example):
     command = [*network(1).prefix(0), prefix / "bin/mpiexec", "-hosts", "127.0.0.1", "-n", 4]
     command += ["peer/examples/ensemble/ensemble", *example.model.split(), "--members", 5]
     settings = {"MPIR_CVAR_CH4_PROGRESS_THROTTLE": "1"}
-    result = mpi.spawn(*command, cwd=example.home, env=settings).wait(180)
-    assert re.search(r"Answer +(\w+)", result.stdout)[1] == example.old_answer(5)
+    for more, counts in ([], [5]), (["--seconds", 0.01, "--sleep", 1], [1, 2]):
+        result = mpi.spawn(*command, *more, cwd=example.home, env=settings).wait(180)
+        answer, members = re.search(r"Answer +(\w+), from (\d+)", result.stdout).groups()
+        assert int(members) in counts and answer == example.old_answer(members)
