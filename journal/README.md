@@ -259,6 +259,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [first-users-of-folders-and-the-example](checks/first-users-of-folders-and-the-example.md) | A first user's trials of kept saves, members' saves, silences and the example |
 | [first-users-of-teams](checks/first-users-of-teams.md) | A first user's trials of teams, State and queues |
 | [teams-and-queues-recorded](checks/teams-and-queues-recorded.md) | Teams, State, mirrored windows and queues, recorded under faults |
+| [lists-and-folders-recorded](checks/lists-and-folders-recorded.md) | Lists, names, folders and the example, recorded under faults |
 | [testers-of-the-fifth-landing](checks/testers-of-the-fifth-landing.md) | Testers of the fifth landing |
 | [changed-tests-of-the-teams-round](checks/changed-tests-of-the-teams-round.md) | A second reader's verdict on each test that changed after `4e57cece` |
 
