@@ -120,7 +120,9 @@ class Job:
             struck["kind"] = "by hand"
         else:
             lasts = ["--for", str(self.settings.away)] * (strike.kind == "silence")
-            if not self.order("fault", strike.kind, *lasts, "--machine", name):
+            # Asking others first could take seconds, if they are away.
+            direct = [] if self.settings.self else ["--host", name]
+            if not self.order("fault", strike.kind, *lasts, "--machine", name, *direct):
                 return False
         self.record["struck"].append(struck)
         self.note()
