@@ -106,6 +106,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [agreement](agreement.md) | Agreement, and creating communicators with it |
 | [ensembles-of-programs](ensembles-of-programs.md) | The scheduler and the folder of `tidelock ensemble` |
 | [ensemble-recovery](ensemble-recovery.md) | The ensemble's first design for recovery |
+| [storm-on-teams](storm-on-teams.md) | Goodput on teams at a loss every 60, 15 and 8 s, beside the old design, and one real pod |
+| [moving-teams](moving-teams.md) | Moving teams off a machine that is not sick, but sets their pace |
 | [storm](storm.md) | 16,384 ranks on real machines, while one is lost every minute |
 | [ensemble-that-heals](ensemble-that-heals.md) | How it outlives its ranks and its job, and measures goodput |
 | [ensemble-at-scale](ensemble-at-scale.md) | Its waits, queues and greatest possible speed |
