@@ -30,9 +30,17 @@ As a lesser degree of *slow*, it needs none of that: the gossip, the dealing of 
 
 ## Measured
 
-MEASURED
+One team of 16 ran on 16 stand-ins, with steps that sleep 25 ms. From the first second on, one machine was stopped for 45% of every 250 ms. The first two rows ran side by side and the third afterwards, at `7229abad`, on four cores of a host with a load of 100 to 200. All gave the same answer.
 
-On 16 + 2 real machines, a calm run and a storm of the dense job named no machine and moved no team.
+| | Three runs, s | Over the first row |
+|---|---|--:|
+| No machine is slow | 76.0, 74.8, 75.1 | |
+| One is, and there is a spare | 81.7, 80.4, 80.9 | **1.08** |
+| One is, and there is no room to move to | 116.5, 119.6, 119.4 | 1.57 |
+
+The machine was named 12 s after its stops began, and the team ran elsewhere 2 s later. The target is 1.15. Other work and quotas have unit tests only.
+
+On 16 + 2 real machines, two calm runs and two storms of the dense job moved no team. The hypervisor took up to 23% of a machine there, beside a typical 5 to 7%, and that stays under the rule.
 
 ## Not done
 
