@@ -87,7 +87,7 @@ std::string describe_lost_work(const Event& restart) {
 }
 
 std::string describe_standstill(const Event& restart) {
-  const std::string time = describe_duration(restart.seconds);
+  std::string time = describe_duration(restart.seconds);
   if (restart.silent_for <= 0) return time;
   return formatted("{} ({} in a silence)", time, describe_duration(restart.silent_for));
 }
