@@ -86,3 +86,7 @@ A single limit did not make an engine short, since it had spare blocks. So the l
 - The new loads in network namespaces or with failure domains, the loss of a majority, bad disks, sanitized builds, real machines, and more than 12 ranks at a time.
 
 The new loads have no pytest entry, since a run takes minutes.
+
+## Repeated on later commits
+
+Eleven more runs passed, and are in none of the counts above: six loads with seed 1170 on cf74bcb8, and five with seed 1180 on 1b05ec2e.
