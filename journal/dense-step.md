@@ -13,7 +13,7 @@ Each was written down before it was put to the pod, which has 16 machines of two
 3. What do the meetings and saves of the example on teams cost? Where do 16 machines of one core, with four ranks each, stand? That took a second pod for a quarter of an hour.
 4. What does the final code reach, in three turns?
 
-The pod's slowest machine was always busy, and lost a fifth of its time to the hypervisor. The bound did 800 to 1,050 steps a second in the course of an hour, and like runs differed by 5% or more. **So a single run below proves no gain of under 5%.** Counts of packets, switches and faults are steadier.
+The pod's slowest machine was always busy, and lost a fifth of its time to the hypervisor. The bound did 640 to 1,050 steps a second in the course of 90 minutes, and like runs differed by 5% or more. **So a single run below proves no gain of under 5%.** Counts of packets, switches and faults are steadier.
 
 ## Where the 500 µs went
 
@@ -55,18 +55,25 @@ A link without bulk is never held, so a queue's round trips to other machines ta
 
 ## The result
 
-The example on teams ran 128 members of 150 steps with default settings, so each run of about 30 s has its meetings and a first save. A rate is the median second. A share is of the bound's run that began the turn, and a fourth run of the bound did 751.
+The example on teams ran 128 members with default settings, so each run has its meetings and a first save. A rate is the median second. A share is of the mean of the bound's runs before and after the turn.
+The first sitting had 150 steps. The second had 200, the final code and the [limit on copies](copies-beside-epochs.md), and a pod that the hypervisor disturbed more.
 
 | | Steps a second | Over the bound's, % | Goodput over it, % | µs for a step | Slowest 1% of epochs, ms |
 |---|--:|--:|--:|--:|--:|
-| The bound | 934, 797, 923 | | | 1,460 to 1,580 | |
-| Plain rounds, without compression | 580, 580, 580 | 62, 73, 63 | 60, 71, 62 | 2,220 to 2,270 | 240, 285, 240 |
-| **Now, without compression** | 722, 619, 665 | **77, 78, 72** | 74, 75, 69 | 1,790 to 1,970 | 202, 240, 240 |
-| Now, as it ships | 814, 935, 963 | 87, 117, 104 | 84, 108, 94 | | 202, 169, 169 |
-| The same with `--noise` | 425, 377, 626 | **46, 47, 68** | 46, 50, 64 | | 339, 339, 285 |
+| The bound | 934, 797, 923, 751 | | | 1,460 to 1,590 | |
+| Plain rounds, without compression | 580, 580, 580 | 67, 67, 69 | 64, 65, 69 | 2,220 to 2,270 | 240, 285, 240 |
+| **Now, without compression** | 722, 619, 665 | **83, 72, 79** | 80, 69, 76 | 1,790 to 1,970 | 202, 240, 240 |
+| With it | 814, 935, 963 | 94, 109, 115 | 91, 100, 104 | | 202, 169, 169 |
+| With it, and `--noise` | 425, 377, 626 | **49, 44, 75** | 49, 46, 71 | | 339, 339, 285 |
+| *The second sitting* | | | | | |
+| The bound | 645, 651, 640, 792 | | | 1,480 to 1,680 | |
+| **Without compression** | 407, 556, 541 | **63, 86, 76** | 60, 83, 76 | 1,990 to 2,300 | 404, 285, 339 |
+| With it | 585, 872, 766 | 90, 135, 107 | 91, 129, 106 | | 285, 202, 240 |
+| With it, and `--noise` | 416, 542, 533 | **64, 84, 74** | 60, 82, 73 | | 404, 285, 285 |
 
-**The targets of 85%, of 100% with noise, and of 120 ms are all missed.** The row of plain rounds is an earlier build, whose saves differ in other ways too.
-With noise, the one save sends 400 MB from each machine, and fills twice that of fresh memory. The engines' time in the kernel then doubles, and in two runs the hypervisor took half of the slowest machine. A longer run spreads that cost.
+**The targets of 85%, of 100% with noise, and of 120 ms are all missed.** The 86% is beside two poor runs of the bound. The row of plain rounds is an earlier build, whose saves differ in other ways too.
+The second sitting sent 4.3 to 5.0 packets for a step without compression, and the first 3.7 to 3.8. We did not find out how much of that is the slower pod, and how much the copies, which no longer wait for the beat.
+With noise, the one save sends 400 MB from each machine, and fills twice that of fresh memory. The engines' time in the kernel then doubles, and in three runs the hypervisor took about half of the slowest machine, so fresh pages may matter there. A longer run spreads that cost.
 
 ## What stands in the way
 
