@@ -312,10 +312,10 @@ TEST(CheckpointCensus, ADropWhoseRankDiedLeavesNoWitness) {
   EXPECT_GT(tried, 50);
 }
 
-// The restore comes at any step after the loss, so also as soon as the failures are written off.
+// The restore comes as soon as they are, while some records lag far behind.
 TEST(CheckpointCensus, FindsACheckpointWheneverItsListersAreWrittenOff) {
   int tried = 0;
-  for (int seed = 0; seed < 600; ++seed) {
+  for (int seed = 0; seed < 1500; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Story story(seed, kMachines, 1, {900});
     story.writes_off_failures = true;
@@ -323,7 +323,7 @@ TEST(CheckpointCensus, FindsACheckpointWheneverItsListersAreWrittenOff) {
     if (lost.contains(0) || lost.contains(6)) continue;
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
     for (const MachineId machine : lost) story.crash(machine);
-    story.run(20 + seed / 8);
+    while (!story.has_written_off_all()) ASSERT_TRUE(story.step());
     const ModelCall& restore = story.restore(1);
     story.run();
     ASSERT_EQ(story.restored(restore), 1);
