@@ -86,7 +86,7 @@ The first try gave other numbers, with status 0. It began the loop later but lef
 
 ## What is not built
 
-- **No save waits more than 5 s for a silent machine.** A list is committed only once *all* its successors have it, which is what lets any one of them take over. So a silent registrar or successor holds a call until it returns or is expelled. With teams that is about 4 s. In other jobs it needs lists that commit on a majority.
+- **No save waits more than 5 s for a silent machine.** A list is committed only once *all* its successors have it, which is what lets any one of them take over. So a silent registrar or successor holds a call until it returns or is expelled. With teams that is about 4 s. In other jobs it needs lists that commit on a majority. [That was done later](silent-list-keepers.md), in another way.
 
 Two running teams that offered one name restored each other's arrays. [A later entry](who-may-save.md) has the guard.
 
