@@ -46,7 +46,7 @@ The takeover was the smaller half. Each of these also held a name up, and each h
 | A census | It does not wait if no other store has found anything |
 
 The census's proofs rested on the first two waits. A Notice could not replace them, since two of the three proofs hold without the recorders. Instead each order says how many changes of seats its registrar knew of, and a census counts a holding as in doubt if its machine has been aside since.
-That gives up a checkpoint whose list and other copy are lost within one silence, before the move is done. Such a holding also no longer makes a name look lost, or every drop during an absence would have.
+That gives up a checkpoint whose list and other copy are lost within one silence, before the move is done, which is a known issue. Waiting for the machine would not help, since its word would still not count. A Notice before each passing over would, while most recorders live. Such a holding also no longer makes a name look lost, or every drop during an absence would have.
 
 ## What no design can give
 
@@ -60,7 +60,9 @@ It must restore in the first, and must not in the second. Today's wait for every
 | Write a word on the lifelines, ahead of their close | The machine could go on, without its lists. It needs a way to set oneself aside, and links' closes can overtake the word |
 | **Let connections to it end with a reset** | Chosen, as for an expulsion. In the second run it sees no crash, and is cut off |
 
-The price is that run's job, which used to go on. Resetting the connections at once would have been simpler, but then the silent machine's own crash could not be proved.
+The price is that run's job, which used to go on, and so a released promise: that all who have not crashed may decide. It cannot hold with the old lists, as the two runs show. The word on the lifelines would keep it without them, and is the next thing to build.
+At first any call made a job ask for absences, even the look-up that opening a mirrored window makes. A test of windows with no checkpoint then met this price by chance. Now only a save, a restore or a copy does.
+ Resetting the connections at once would have been simpler, but then the silent machine's own crash could not be proved.
 At first I forgot the dials that are made during the absence, which a frozen machine's kernel accepts. The simulator gave stale restores in 7 of 320 seeds, so the second run is no mere argument.
 
 ## Writing failures off
@@ -71,3 +73,17 @@ After four calm rounds, every list that can be made again has been, however many
 My first idea was to write failures off only if fewer than three came between two calm spells. A quick series of replacements would then have left its names suspect for good.
 
 A sync still counts all failures. It asks about a save that left no copy, of which the rounds prove nothing.
+
+## Figures
+
+All are from four cores of a busy host, with `bench/first_saves`, as the median and the slowest of 101 first saves. The released build was not timed beside them, so the figures at the top come from another host.
+
+| | In the new job, ms | Later, ms | Runs |
+|---|--:|--:|--:|
+| Among 72,000 names, on 3 machines | 0.27, 1.5 | 0.29, 4.5 | 1 |
+| After 1,080 replacements among 32 machines of 16 slots | 10, 84 (beside running tests) | 1.6, 5.8 | 1 |
+
+A new job of 32 machines with 128 slots took 0.93 ms, and 210 at worst. Its 1,080 replacements did not finish in the time that I had. Another run among 72,000 names did not finish in 60 s, beside tests on the same cores.
+A store that is first needed in an old job still compares the names of all pairs of machines (`Layout::learn_of`), which may show with 128 slots.
+
+In the simulator's `absences`, the longest call of a bystander took 3.7 s. About 4,000 seeds passed on the final rules. On stand-in machines it took 3.6 s.

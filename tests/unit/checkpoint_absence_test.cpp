@@ -226,6 +226,39 @@ TEST(CheckpointAbsences, VouchForNothingThatTheyHeldBefore) {
   }
 }
 
+// A known issue. No save has passed the absentee over, but the census cannot tell.
+TEST(CheckpointAbsences, DISABLED_KeepTheOnlyCopyWhoseListIsLostToo) {
+  constexpr MachineId kMachines = 12;
+  int tried = 0;
+  for (int seed = 0; seed < 40; seed += 2) {
+    disk::ModelFiles folder;
+    Absences story(seed, kMachines, 1, folder);
+    const std::set<StoreId> listers = Layout(story.directory()).holders(story.name).stores;
+    if (listers.contains({6})) continue;
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    story.silence(6, true);
+    story.change_seat(6);
+    story.crash(0);
+    for (const StoreId store : listers) story.crash(store.machine);
+    story.run();
+    story.bring_back(6);
+    ASSERT_EQ(story.settled_step(), 1);
+    ++tried;
+  }
+  EXPECT_GT(tried, 5);
+}
+
+TEST(CheckpointAbsences, AreAskedForOnlyByThoseThatSaveRestoreOrHoldACopy) {
+  Story story(1, 4, 1, {8});
+  story.finish(story.call(Task::kRead, {0}, {Contents{}}));
+  story.finish(story.drop(1));
+  EXPECT_EQ(story.stores_in_use(), 0);
+  story.finish(story.restore(1));
+  EXPECT_EQ(story.stores_in_use(), 1);
+  story.finish(story.save(1));
+  EXPECT_EQ(story.stores_in_use(), 3);
+}
+
 TEST(CheckpointAbsences, LeaveTheNamesSpreadEvenly) {
   constexpr MachineId kMachines = 4;
   Story story(1, kMachines, 1, {8});

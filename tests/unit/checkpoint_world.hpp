@@ -83,6 +83,9 @@ class CheckpointWorld {
   // Flips a bit in a compressed piece that is under way. Returns whether there was one.
   bool damage_a_squeezed_piece();
   bool has_written_off_all() const { return written_off_.first == lost_; }
+  std::ptrdiff_t stores_in_use() const {
+    return std::ranges::count_if(nodes_, [](const Node& node) { return node.store.is_in_use(); });
+  }
   bool is_alive(Rank rank) const { return !killed_[rank] && !lost_[job_.machine_of[rank]]; }
   const Directory& directory() const { return directory_; }
   MachineId registrar(std::uint32_t term) const {

@@ -27,9 +27,18 @@ def test_checkpoint_stories_with_compressed_copies(mpi, shard):
     assert "] 0 tests from" not in result.stdout
 
 
-@KNOWN_ISSUE
-def test_megabytes_that_are_carried_again_and_again_fill_no_path(mpi):
-    choice = ["--gtest_also_run_disabled_tests", "--gtest_filter=FullPath.DISABLED_*"]
+def require_disabled_test(mpi, suite):
+    choice = ["--gtest_also_run_disabled_tests", f"--gtest_filter={suite}.DISABLED_*"]
     result = mpi.spawn(mpi.program("unit/unit_tests"), *choice).wait(check=False)
     assert "1 test from 1 test suite ran" in result.stdout
     require(result.returncode == 0, result.stdout)
+
+
+@KNOWN_ISSUE
+def test_megabytes_that_are_carried_again_and_again_fill_no_path(mpi):
+    require_disabled_test(mpi, "FullPath")
+
+
+@KNOWN_ISSUE
+def test_a_silent_machines_only_copy_outlives_its_list(mpi):
+    require_disabled_test(mpi, "CheckpointAbsences")

@@ -15,7 +15,6 @@ class Calls {
   void end_all();
   void receive(const Result& note);
   void machines_changed();
-  bool empty() const { return calls_.empty(); }
 
   // Null once the call has a result or has ended, because the program may then use the memory.
   // Null too unless the window has that size.

@@ -21,6 +21,7 @@ bool ends_with_term(Topic topic) {
 
 void CheckpointStore::begin_call(Rank rank, const wire::CheckpointCall& call, Window window) {
   if (expelled()) return;
+  has_saved_or_restored_ |= call.task == Task::kSave || call.task == Task::kRestore;
   const std::int64_t size = window.size;
   if (calls_.begin(rank, call, std::move(window))) copies_.capture(call, size);
 }

@@ -34,7 +34,8 @@ class CheckpointStore {
   void spread_news();
   void write_off(MachineId machine) { post_.layout.write_off(machine); }
   void write_off_seat_changes(std::uint32_t count) { post_.layout.write_off_seat_changes(count); }
-  bool is_in_use() const { return !registrars_.empty() || !calls_.empty(); }
+  // Not by the look-up of a name that opening a mirrored window makes.
+  bool is_in_use() const { return has_saved_or_restored_ || copies_.holds_any(); }
   // Since the last news, some list here has yet to reach those that are now to hold it, or some
   // copy to be claimed by its new registrar.
   bool is_moving_lists() const {
@@ -68,6 +69,7 @@ class CheckpointStore {
   Copies copies_{post_, calls_};
   Notices notices_{post_};
   Registrars registrars_;
+  bool has_saved_or_restored_ = false;
   // Some of their names, so that only news of a machine costs in proportion to all.
   std::set<Name> due_;  // at the next tick
   std::set<Name> moving_;

@@ -55,7 +55,7 @@ class CheckpointStores {
   void describe(Turn& turn, Snapshot& snapshot);
   // Whether a list here has a segment with one copy left. It waits for each store.
   bool knows_of_repairs(Turn& turn);
-  // True once, after some store has had a call or a list. For the thread that ticks.
+  // True once, after some store has saved, restored or held a copy. For the thread that ticks.
   bool take_first_use() { return have_been_used_ && !std::exchange(is_use_told_, true); }
   // So far, to and from other machines.
   std::uint64_t bytes_moved() const { return bytes_moved_.load(std::memory_order_relaxed); }
