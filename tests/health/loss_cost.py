@@ -39,9 +39,7 @@ def epochs_a_second(mpi, folder, percent, size):
 
 def operations_a_second(mpi, folder, percent):
     options = ["--seconds", SETTLE + MEASURE, "--members", 100000, "--steps", 10, "--check", 0]
-    run(
-        mpi, folder, percent, mpi.build / "tests/mending/ensemble", *options, "--output", folder
-    )
+    run(mpi, folder, percent, mpi.build / "tests/mending/ensemble", *options, "--output", folder)
     rows = list(csv.DictReader((folder / "timeline.csv").read_text().splitlines()))
     return sum(float(row["operations_per_second"]) for row in rows[SETTLE:][:MEASURE]) / MEASURE
 
