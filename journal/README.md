@@ -408,6 +408,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [same_key](bugs/same_key.md) | A refused command deleted the living run's claim to its folder |
 | [second_stuck_drain](bugs/second_stuck_drain.md) | A host that had joined again was not drained (open) |
 | [small_rack](bugs/small_rack.md) | Lost copies were never made again while the other rack lacked memory |
+| [small_rack_saves_by_chance](bugs/small_rack_saves_by_chance.md) | A save lacked memory once, after a small rack had lost a host |
 | [srun_quick_exit](bugs/srun_quick_exit.md) | Under `srun`, `_exit(0)` after `MPI_Finalize` lost the last save |
 | [unreachable_owner](bugs/unreachable_owner.md) | A job that could not reach a living one took its checkpoint folder |
 | [untouched_blocks](bugs/untouched_blocks.md) | Blocks that were not yet filled did not count against the memory |
