@@ -1,6 +1,6 @@
 # Who may save a name
 
-Two wrong answers had one cause: a registrar took any save of a name from anybody. It now keeps a `Tenure` of 24 bytes beside the list, and replicates it even while the list is blank.
+Two wrong answers had one cause: a registrar took any save of a name from anybody. It now keeps a `Tenure` of 32 bytes beside the list, and replicates it even while the list is blank.
 
 ## Two teams under one name
 
@@ -37,3 +37,13 @@ A holder asks nobody before it saves, so a save during or after a drop reached t
 The number is the window's, which all machines agree on, and which rises. Closing reuses the header's word for "the last task counts", with a value that belongs to this job, so the format is unchanged. The engine drops a queue that this job has opened only if the call names it as closed. That covers a queue which is opened during the drop.
 
 The price is that an interrupted drop leaves a queue that hands out nothing more in this job. Reopening it would need the registrars to forget, which races with a second drop.
+
+## The late drop of a done task
+
+The fix above guarded saves and forgot drops. A done task's checkpoint is dropped during the rank's later MPI calls, and both that drop and the sync before it went by name. So a rank that computed for a while after `MPIX_Queue_done` deleted a confirmed save of the next queue. A reading of the two changes together found it.
+
+Each such drop now carries its queue's number, and the registrar discards it once that queue is dropped. The old save still goes, because a task's bit "yet to be dropped" is set before its drop begins, and the queue's drop covers those tasks. A discarded drop does not count as a success, so the bit stays for a queue's drop that has to be repeated. The number travels in the claim's `seen`, since its `queue` would mark the live queue as dropped.
+
+That was the first plan, and it is not enough. The queue's drop does not reach the registrar of a task that is recorded after its survey, or whose bit the last taker's drop has cleared. Telling the registrars of all tasks would cost a drop and a tenure for each, even where nothing was saved. So the tenure also keeps the latest queue whose holder has saved the name, until that save is dropped. Drops for earlier queues are discarded, and that includes the slower of two drops of one queue.
+
+**What is left.** A save by a rank that does not hold the task carries no number, so only the first rule protects it. And the drop of a queue that this job has not opened has no number to give.

@@ -448,6 +448,43 @@ CASE(drops_under_a_holder) {
   CHECK_MPI(MPI_Win_free(&win));
 }
 
+// Rank 1 records a task and then computes, so the drop of its checkpoint is pending while rank 0
+// drops the queue and takes that task of a new one. With `unseen`, rank 1 holds nothing and records
+// only once rank 0's drop has cleared the queue.
+CASE(drops_late) {
+  protect();
+  const bool is_unseen = options.contains("unseen");
+  const MPI_Count task = is_unseen ? 1 : 0;
+  const auto await_cue = [](const char* cue) {
+    while (!has_cue(cue)) sleep_for(0.005);
+  };
+  if (me == (is_unseen ? 0 : 1)) {
+    CHECK_EQ(take(MPI_COMM_SELF), 0);
+    save(0, 5, MPI_COMM_SELF);
+    CHECK_MPI(MPIX_Checkpoint_sync(checkpoint_of(0).c_str()));
+  }
+  barrier();
+  if (me == 1) {
+    await_cue("record");
+    done(task, MPI_COMM_SELF);
+    printf("recorded\n");
+    await_cue("all");
+    CHECK_EQ(result_of(task), -1);  // it finds the new queue only once its drops have ended
+    return signal_to(0);
+  }
+  await_cue("drop");
+  CHECK_MPI(MPIX_Checkpoint_drop(kName));
+  for (MPI_Count each = take(MPI_COMM_SELF); each != task; each = take(MPI_COMM_SELF)) {
+    if (each != MPIX_TASK_NONE) done(each, MPI_COMM_SELF);
+  }
+  CHECK_EQ(saved_step(task, MPI_COMM_SELF), MPIX_STEP_NONE);
+  save(task, 77, MPI_COMM_SELF);
+  printf("saved\n");
+  await_signal(1);
+  CHECK_EQ(saved_step(task, MPI_COMM_SELF), 77);
+  work_off(MPI_COMM_SELF);
+}
+
 // Rank 1 takes once rank 0's drop has cleared the queue.
 CASE(takes_during_a_drop) {
   if (me == 0) CHECK_EQ(take(MPI_COMM_SELF), 0);

@@ -21,6 +21,36 @@ def test_a_save_that_has_begun_is_overtaken_by_the_drop(mpi, points, tmp_path):
     assert passed(job.wait()) == [0, 1]
 
 
+def start_late_drop(mpi, cues, *words):
+    options = ["--checkpoint-dir", cues / "folder"]
+    return mpi.start(PROGRAM, "drops_late", f"cues={cues}", *words, options=options, **LAYOUT)
+
+
+def finish_late_drop(job, cues):
+    job.wait_for("^saved")
+    (cues / "all").touch()
+    assert passed(job.wait()) == [0, 1]
+
+
+def test_a_pending_drop_neither_leaves_the_old_save_nor_takes_the_new(mpi, tmp_path):
+    job = start_late_drop(mpi, tmp_path)
+    (tmp_path / "record").touch()
+    job.wait_for("^recorded")
+    (tmp_path / "drop").touch()
+    finish_late_drop(job, tmp_path)
+
+
+def test_a_drop_that_begins_during_the_queues_spares_the_new_save(mpi, points, tmp_path):
+    cleared = points.hold("queue_cleared")
+    job = start_late_drop(mpi, tmp_path, "unseen=1")
+    (tmp_path / "drop").touch()
+    cleared.wait()
+    (tmp_path / "record").touch()
+    job.wait_for("^recorded")
+    cleared.release()
+    finish_late_drop(job, tmp_path)
+
+
 def test_a_queue_hands_out_nothing_during_its_drop(mpi, points, tmp_path):
     cleared = points.hold("queue_cleared")
     job = mpi.start(PROGRAM, "takes_during_a_drop", f"cues={tmp_path}", **LAYOUT)

@@ -48,10 +48,10 @@ Rank clear(const std::string& name) {
   if (stored.await() == MirrorCall::Outcome::kMissing) return 0;
   stored.check();
   const Closed closed = close(name);
-  drop_now(name, closed.tasks, closed.number);
+  drop_now(name, closed.tasks, {.queue = closed.number});
   std::set<Task> others(stored.listed().begin(), stored.listed().end());
   std::erase_if(others, [&](Task task) { return closed.tasks.contains(task); });
-  drop_now(name, others, 0);
+  drop_now(name, others, {.seen = closed.number});
   point("queue_cleared");
   return closed.number;
 }

@@ -13,8 +13,9 @@ using checkpoint::CheckpointCall;
 using checkpoint::Name;
 using checkpoint::Outcome;
 
-wire::CheckpointCall request(checkpoint::Task task, std::string_view name) {
-  return {.call = fresh_contexts(1), .task = task, .name = Name::of(name)};
+wire::CheckpointCall request(checkpoint::Task task, std::string_view name,
+                             const wire::CheckpointClaim& claim) {
+  return {.call = fresh_contexts(1), .task = task, .name = Name::of(name), .claim = claim};
 }
 
 // Whether it has succeeded, once it has ended.
@@ -29,7 +30,8 @@ std::optional<bool> test(CheckpointCall& call) try {
 }  // namespace
 
 // Drops that are under way together share a commit of the catalog.
-void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tasks, Rank number) {
+void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tasks,
+              const wire::CheckpointClaim& claim) {
   constexpr std::size_t kMostAtOnce = 256;
   std::map<Name, CheckpointCall> calls;
   const auto await_all = [&] {
@@ -40,9 +42,7 @@ void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tas
     const std::string name = checkpoint_name(queue, task);
     if (name.size() > Name::kLongest) continue;
     checkpoint::await_results_of_saves(Name::of(name));
-    wire::CheckpointCall drop = request(checkpoint::Task::kDrop, name);
-    drop.claim.queue = number;
-    calls.try_emplace(drop.name, drop);
+    calls.try_emplace(Name::of(name), request(checkpoint::Task::kDrop, name, claim));
     if (calls.size() == kMostAtOnce) await_all();
   }
   await_all();
@@ -52,7 +52,7 @@ void Drops::begin(protocol::queue::Task task) {
   const std::string name = checkpoint_name(queue_, task);
   if (name.size() > Name::kLongest) return dropped_.push_back(task);
   checkpoint::await_results_of_saves(Name::of(name));
-  forgetting_.emplace_back(task, request(checkpoint::Task::kForget, name));
+  forgetting_.emplace_back(task, request(checkpoint::Task::kForget, name, claim_));
   schedule();
   advance();
 }
@@ -69,7 +69,8 @@ void Drops::advance() {
     sync_.reset();
     if (outcome != wire::MirrorOutcome::kDone) syncing_.clear();
     for (const protocol::queue::Task task : std::exchange(syncing_, {}))
-      dropping_.emplace_back(task, request(checkpoint::Task::kDrop, checkpoint_name(queue_, task)));
+      dropping_.emplace_back(
+          task, request(checkpoint::Task::kDrop, checkpoint_name(queue_, task), claim_));
   }
   if (!sync_ && !unsynced_.empty()) {
     syncing_.swap(unsynced_);

@@ -16,14 +16,15 @@ namespace tidelock::mpi::queue {
 using protocol::queue::checkpoint_name;
 
 // Drops these tasks' checkpoints from the memory and the folder, and waits for that. Throws Error.
-// No holder from a queue up to that `number` can save them again.
-void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tasks, Rank number);
+// The `claim` says which queue of that name is meant: see protocol::checkpoint::Tenure.
+void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tasks,
+              const wire::CheckpointClaim& claim);
 
 class Drops final : message::Task {
  public:
   using Tasks = std::vector<protocol::queue::Task>;
 
-  explicit Drops(std::string queue) : queue_(std::move(queue)) {}
+  Drops(std::string queue, Rank number) : queue_(std::move(queue)), claim_{.seen = number} {}
 
   void begin(protocol::queue::Task task);
   void await() const;
@@ -37,6 +38,7 @@ class Drops final : message::Task {
   bool is_idle() const { return forgetting_.empty() && !sync_ && dropping_.empty(); }
 
   const std::string queue_;
+  const wire::CheckpointClaim claim_;  // so that a late drop spares the saves of a later queue
   Calls forgetting_;
   Tasks unsynced_;
   Tasks syncing_;  // their results were safe before `sync_` began

@@ -53,9 +53,13 @@ void back_off(int round, std::int64_t rivals) {
 }
 
 WindowHost::WindowHost(std::string name, std::optional<std::int64_t> bytes_if_new)
-    : name_(std::move(name)), win_(open(sizeof(Header), false)) {
-  if (win_ == MPI_WIN_NULL && bytes_if_new) win_ = open(*bytes_if_new, true);
-  if (win_ == MPI_WIN_NULL) throw Error(MPI_ERR_ARG, "there is no queue '{}'", name_);
+    : name_(std::move(name)), win_(find_or_make(bytes_if_new)) {}
+
+MPI_Win WindowHost::find_or_make(std::optional<std::int64_t> bytes_if_new) const {
+  MPI_Win win = open(sizeof(Header), false);
+  if (win == MPI_WIN_NULL && bytes_if_new) win = open(*bytes_if_new, true);
+  if (win == MPI_WIN_NULL) throw Error(MPI_ERR_ARG, "there is no queue '{}'", name_);
+  return win;
 }
 
 MPI_Win WindowHost::open(std::int64_t bytes, bool may_make) const try {

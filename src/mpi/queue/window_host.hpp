@@ -45,13 +45,14 @@ class WindowHost final : public protocol::queue::Host {
  private:
   // Null if there is no such queue.
   MPI_Win open(std::int64_t bytes, bool may_make) const;
+  MPI_Win find_or_make(std::optional<std::int64_t> bytes_if_new) const;
   [[noreturn]] void throw_for_absence() const;
   bool try_locked(const std::function<void()>& body);
   void issue(const protocol::queue::Operation& operation);
 
   const std::string name_;
   MPI_Win win_;
-  Drops drops_{name_};
+  Drops drops_{name_, number()};
 };
 
 }  // namespace tidelock::mpi::queue

@@ -105,12 +105,16 @@ void Registrar::serve(Call& call) {
     // Its Leave may be far behind, and calls that began after its failure may have been served.
     conclude(serving_, Outcome::kAbandoned);
   } else if (call.task == Task::kSave) {
-    tenure_.discards_save(call.claim) ? conclude(serving_, Outcome::kDiscarded) : start_save(call);
+    if (tenure_.discards_save(call.claim)) return conclude(serving_, Outcome::kDiscarded);
+    tenure_.note_save(call.claim);  // replicated with the save's list
+    start_save(call);
   } else if (call.task == Task::kClaim) {
     serve_claim(call);
   } else if (call.task == Task::kRestore || call.task == Task::kRead ||
              (call.task == Task::kSync && post_.disk != nullptr)) {
     check_membership();
+  } else if (tenure_.discards_drop(call.claim)) {
+    conclude(serving_, Outcome::kDiscarded);
   } else {
     start_drop();
   }
@@ -139,7 +143,8 @@ void Registrar::check_membership() {
 // Once its member has gone, no successor would know whom to tell.
 void Registrar::start_drop() {
   const Tenure last = tenure_;
-  tenure_.drop(calls_.at(serving_).claim);
+  const Call& call = calls_.at(serving_);
+  tenure_.drop(call.claim, post_.disk != nullptr && call.task == Task::kForget);
   if (tenure_ != last) replicate();
   start_round(Phase::kDoubting);
   for (const auto& [store, segment] : holders())
