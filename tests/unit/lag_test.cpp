@@ -62,6 +62,15 @@ TEST(Lag, AllowsForTheJobsPacketsWhenTheNeighboursHaveGoneIdle) {
   EXPECT_EQ(periods_to_name({evidence}), 0);
 }
 
+TEST(Lag, ComparesAQuotaWithNoEmptyMachine) {
+  Evidence evidence = with_other_work(0);
+  evidence.own.quota = 450;
+  for (Vitals& other : evidence.others) other.core_percent = 1;
+  EXPECT_EQ(periods_to_name({evidence}), 0);
+  evidence.others[0] = evidence.own;
+  EXPECT_EQ(periods_to_name({evidence}), 0);
+}
+
 TEST(Lag, InvitesNoTeamBackSoon) {
   Judge judge;
   for (const int wait : {600, 1200, 2400}) {

@@ -71,13 +71,18 @@ Symptom lost_time(const Slowness& found, bool matters) {
   return {found, matters && exceeds(found, kHalf + 1, 2), true, exceeds(found, kHalf * 4 / 5, 1)};
 }
 
-// Kernels, tunnels and hypervisors work for the job's packets in no process of the job. So where
-// there are many, what a typical machine that is as busy loses is taken to be their cost.
-Thousandths packet_cost(const Evidence& evidence, Thousandths least_packet_cost) {
+std::vector<Vitals> others_as_busy(const Evidence& evidence) {
   std::vector<Vitals> busy = evidence.others;
   std::erase_if(busy, [&](const Vitals& other) {
     return 2 * other.core_percent < evidence.own.core_percent;
   });
+  return busy;
+}
+
+// Kernels, tunnels and hypervisors work for the job's packets in no process of the job. So where
+// there are many, what a typical machine that is as busy loses is taken to be their cost.
+Thousandths packet_cost(const Evidence& evidence, Thousandths least_packet_cost) {
+  const std::vector<Vitals> busy = others_as_busy(evidence);
   return busy.empty() ? kQuarter : std::max(typical(busy, &Vitals::other_work), least_packet_cost);
 }
 
@@ -138,7 +143,11 @@ std::array<Lag::Loss, 3> losses_of_time(const Evidence& evidence, Thousandths le
   if (is_at_work(evidence))
     other.typical =
         std::max<std::uint32_t>(other.typical, packet_cost(evidence, least_packet_cost));
-  return {{{compare(kQuota, evidence, &Vitals::quota), evidence.wants_all_cores},
+  // An empty machine may have the same quota, and loses nothing to it.
+  const std::vector<Vitals> busy = others_as_busy(evidence);
+  const Thousandths quota = evidence.own.quota;
+  return {{{{kQuota, quota, busy.empty() ? quota : typical(busy, &Vitals::quota)},
+            evidence.wants_all_cores},
            {compare(kStops, evidence, &Vitals::stops), true},
            {other, evidence.wants_all_cores}}};
 }
