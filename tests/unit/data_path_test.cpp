@@ -335,15 +335,15 @@ TEST_F(Beats, LeaveAnAnswerToTheTickOnlyIfTheWorkerIsLate) {
   const std::size_t before = here.frames_under_way();
   ASSERT_FALSE(here.send_in_round(0, kBulk));
   here.data.links().with_link(here.turn, {1, 0}, &Link::answer);
-  const auto tick_sends = [&] {
+  const auto tick_sends = [&](Time later) {
     Turn control;
-    time += kBeat;
+    time += later;
     here.data.tick(control);
     here.data.flush(control);
     return here.frames_under_way() > before;
   };
-  EXPECT_FALSE(tick_sends());
-  EXPECT_TRUE(tick_sends());
+  EXPECT_FALSE(tick_sends(kBeat));
+  EXPECT_TRUE(tick_sends(30ms - kBeat));  // so that with ticks of 20 ms, it leaves within 50
 }
 
 // The origin's write has come by link 0, and only link 1 has carried our latest stamp.

@@ -31,7 +31,8 @@ struct SharedLink {
   void mark(Turn& turn) {
     if (std::exchange(to_flush, &turn) == &turn) return;
     turn.links.push_back(this);
-    gathers_until = turn.beat != Time{} ? turn.now.real + 2 * turn.beat : Time{};
+    // The first tick after this still comes within the 50 ms in which every operation leaves.
+    gathers_until = turn.beat != Time{} ? turn.now.real + turn.beat * 5 / 4 : Time{};
   }
   // Whether a turn is gathering a burst for it, and is not late.
   bool is_gathering(Now now) const { return to_flush != nullptr && now.real < gathers_until; }
