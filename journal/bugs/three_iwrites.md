@@ -17,6 +17,6 @@ It is [the cycle of blocking calls](beside_iwrites.md) and [of reads](ireads_bes
 
 **Cost.** 256 writes at once by four ranks took 0.09, 0.20 and 0.07 s in the three forms of `files/rival_iwrites`, and 0.09, 0.17 and 0.07 s before. That is one run each.
 
-**Still open.** Under a window's lock, a write to free bytes waits for an earlier one that is stuck, for up to 3 s if a program's lock is the cause. Before the fix it did too, since each of that one's tries took its lock away. A tester (a model) found it. No fix was tried. `files/queue_behind` with `locked` is expected to fail.
+**Open at the time.** Under a window's lock, a write to free bytes waits for an earlier one that is stuck, for up to 3 s if a program's lock is the cause. Before the fix it did too, since each of that one's tries took its lock away. A tester (a model) found it. No fix was tried. `files/queue_behind` with `locked` was expected to fail. It holds with [the later rule for parts](../files-unrelated-lock.md).
 
 **Tests.** `files/three_iwrites`, and with `ofd`. Both hung before the fix. `files/queue_behind` failed with its first form.
