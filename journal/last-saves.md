@@ -29,11 +29,15 @@ An ensemble has one ordinary checkpoint folder, within `.tidelock`.
 
 Names began with the member's place in the list, which differs from run to run, and long ones ended in `std::hash`, which may differ from release to release. They now have the member's name and XXH3. The engine adds the prefix, since only it knows the names: a wrapper script can change `$TIDELOCK_MEMBER`.
 
+**Tasks.** At first a task's save had its member's prefix too. So it did not follow the task, and a member that dropped a queue left the others' saves for a new queue to restore, which was a wrong answer. The engine cannot go by the name's form: two members that each save `restart/0` would then restore each other's. So the rank marks the call if it knows such a queue. The ranks of a save or restore agree on that first, since only one of them may make Queue calls. A queue called `#0` would share names with member 0, and is refused.
+
 **Dropping.** The saves of a done member leave memory at once, but the disk only once its result is there. The leader records results and the cataloguer may be on another machine, so the cataloguer looks at the member's marks itself. A message from the leader would need repeating after the loss of either. A look also covers what a killed run left.
 
 A wrong guess: the catalog could be made at the first save, so that ensembles of unchanged models pay nothing. But packs without a catalog are how a reader knows that both copies are lost. The empty catalog is made at the start. The cataloguer does stay away from a folder with no pack, so such an ensemble hears of no trouble with it.
 
-**The end.** A job's last writes wait on its first world, which in an ensemble has ended before anything starts. So the leader asks every live machine, once it would otherwise conclude.
+**The end.** A job's last writes wait on its first world, which in an ensemble has ended before anything starts. So the leader asks every live machine, once it would otherwise conclude. If the run goes on after all, the round is abandoned, or its answers would be taken for those of the real end. A round that lacks descriptors gives no answer.
+
+The cataloguer waits for a done member's outer mark. That was skipped if the member had made its link itself, and the run never ended.
 
 **Stopping a member.** Its ranks that make State or Queue calls get no `SIGTERM`. A machine kills the attempt once its own ranks owe no save. The machines' flags merge by "or", so they cannot wait for each other. A group with no rank on the quickest machine can thus lose its last save.
 

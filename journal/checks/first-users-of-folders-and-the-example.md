@@ -25,7 +25,7 @@ Not tried: real hosts, Slurm, `--self`, `use mpi` and `mpif.h`, and the sanitize
 
 ## Finds
 
-1. **A task's save does not follow the task to another member.** It is stored under the member's name, as `#1/q/0`, while the queue belongs to the whole ensemble. The next taker restores nothing, and starts from the beginning. That costs work, and no answer. Open: `ensemble/members_task`.
+1. **A task's save does not follow the task to another member.** It is stored under the member's name, as `#1/q/0`, while the queue belongs to the whole ensemble. The next taker restores nothing, and starts from the beginning. That costs work, and no answer. [Mended since](../last-saves.md#members-saves).
 2. **A done member's saves can stay on disk for good.** That was seen when they came from an earlier run, and the member neither saved nor restored in the run that finished it. Find 1 leads there. Open: `ensemble/done_keeps_saves`.
 3. **A failed member's saves outlive the deletion of its folder,** and a retry after a failed check goes on from the last save. `--restore-before 0` is the way to start afresh, but it applies to every member of the command. The manual now says so.
 4. **A lower `--checkpoint-keep` does not free a full disk,** since old saves go only after a new one is written. The job exits with 1, and loses none. The manual now says so.

@@ -144,6 +144,6 @@ def test_a_later_run_goes_on_with_a_members_queue(members):
     members.await_line("0/1", "storms/3 runs in")
     send_signal([run.pid], signal.SIGTERM)
     members.end(run, 75)
-    step = members.on_disk()["#0/storms/3"]
+    step = members.on_disk()["storms/3"]
     members.begin(options, "state/stopping", "queue=1")
     assert members.await_line("0/2", r"(\S+) found (\S+)\n").groups() == ("storms/3", str(step))

@@ -101,7 +101,10 @@ auto Ensemble::ending(const std::vector<protocol::MachineOffer>& offers) -> std:
   const bool may_pass =
       !recorder_->trouble().empty() &&
       clock_.running() - untroubled_at_ < from_seconds(plan_.limits.expel_after_s);
-  if (!found || may_pass) return std::nullopt;
+  if (!found || may_pass) {
+    if (last_writes_) last_writes_->abandon();
+    return std::nullopt;
+  }
   return recorder_->trouble().empty() ? after_last_writes(*found) : found;
 }
 

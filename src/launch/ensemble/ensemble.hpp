@@ -31,6 +31,7 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   void started(const protocol::AttemptStart& start) override {
     holds_.started(start.id);
     disk_->closing = false;
+    if (last_writes_) last_writes_->abandon();
     scheduler_->started(start);
   }
   void ended(protocol::AttemptId id, const protocol::AttemptResult& result) override;

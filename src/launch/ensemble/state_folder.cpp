@@ -453,9 +453,10 @@ void StateFolder::record(const std::vector<MemberAttempt>& attempts) {
       done.push_back({member, attempt});
     } else {
       const Strings names = left_of(files_, member);
-      if (std::ranges::count(names, "done") > 0) continue;
+      const bool has_link = std::ranges::count(names, "done") > 0;  // perhaps of its own making
+      if (has_link && files_.read(outer_mark(member))) continue;
       // Its check has moved the attempt away, or the whole member.
-      if (shows_attempts(names)) mark(member, finished_mark(member, attempt.number));
+      if (!has_link && shows_attempts(names)) mark(member, finished_mark(member, attempt.number));
     }
     mark("", outer_mark(member));
   }

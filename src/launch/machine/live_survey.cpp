@@ -1,5 +1,6 @@
 #include "launch/machine/live_survey.hpp"
 
+#include <cerrno>
 #include <set>
 
 #include "base/clock.hpp"
@@ -30,7 +31,7 @@ std::optional<std::vector<Json>> LiveSurvey::poll(const Json& question) {
       survey_.emplace(poller_, plan_.key, live_others()).ask(type_, question);
     } catch (const std::runtime_error&) {  // no descriptors
       look_at_ = now + kPause;
-      return std::vector{Json::object()};
+      return std::nullopt;
     }
     began_ = now;
   }
@@ -43,6 +44,9 @@ std::optional<std::vector<Json>> LiveSurvey::poll(const Json& question) {
   for (const Survey::Respondent& each : survey_->respondents()) {
     if (!each.answers.empty()) {
       answers.push_back(each.answers.front());
+    } else if (each.error == EMFILE || each.error == ENFILE) {
+      abandon();
+      return std::nullopt;
     } else if (live.contains(each.callee.machine.value())) {
       if (each.failure.empty() && now - began_ < kPatience) return std::nullopt;
       answers.push_back(Json::object());

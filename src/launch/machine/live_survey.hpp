@@ -12,8 +12,10 @@ class LiveSurvey {
       : plan_(plan), self_(self), engine_(engine), type_(std::move(type)) {}
 
   // Gives the answers once a round is complete, and begins another at a later call. A machine that
-  // lives and cannot be reached has an empty one.
+  // lives and cannot be reached has an empty one. Without descriptors, no round is complete.
   std::optional<std::vector<Json>> poll(const Json& question);
+  // Forgets the round that is under way, whose answers may no longer hold.
+  void abandon() { survey_.reset(); }
 
  private:
   std::vector<Callee> live_others();

@@ -4,6 +4,7 @@
 
 #include "base/memory_limits.hpp"
 #include "mpi/checkpoint/claims.hpp"
+#include "mpi/checkpoint/task_names.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/port/account.hpp"
@@ -101,7 +102,8 @@ void check(Outcome outcome, const Name& name) {
 CheckpointCall::CheckpointCall(const wire::CheckpointCall& call) : id_(call.call) {
   port::listeners.checkpoints = take_result;
   calls[id_] = {call.name, call.task, read_clock()};
-  port::tell_engine(call);
+  const bool is_joint = call.task == Task::kSave || call.task == Task::kRestore;
+  port::tell_engine(is_joint ? call : for_known_owner(call));  // or else its ranks have agreed
 }
 
 CheckpointCall::~CheckpointCall() { end(); }

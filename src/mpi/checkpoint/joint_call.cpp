@@ -8,6 +8,7 @@
 #include "mpi/checkpoint/claims.hpp"
 #include "mpi/checkpoint/last_saves.hpp"
 #include "mpi/checkpoint/names.hpp"
+#include "mpi/checkpoint/task_names.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
@@ -33,6 +34,7 @@ struct Wish {
   bool unanimous = true;
   bool sound = true;
   bool is_window = false;  // the name's
+  bool is_of_all_members = false;
   TaskRight right;
 };
 
@@ -40,6 +42,7 @@ Wish combine(const Wish& lower, const Wish& higher) {
   Wish both = lower;
   both.sound &= higher.sound;
   both.is_window |= higher.is_window;
+  both.is_of_all_members |= higher.is_of_all_members;
   both.right = {lower.right.is_stale || higher.right.is_stale,
                 std::max(lower.right.queue, higher.right.queue)};
   both.unanimous &= higher.unanimous && lower.name == higher.name && lower.step == higher.step &&
@@ -83,6 +86,7 @@ void JointCall::run(const char* name) {
     wish.name = request.name = checked_name(name);
     if (request.step < 0) throw Error(MPI_ERR_ARG, "step {} is negative", request.step);
     wish.is_window = comm_.rank() == 0 && is_window(request.name);
+    wish.is_of_all_members = is_of_all_members(request.name);
     prepare();
     await_results_of_saves(request.name);
     if (right_to_name != nullptr) wish.right = right_to_name(request.name.text());
@@ -98,6 +102,7 @@ void JointCall::run(const char* name) {
   });
   if (!error && wish.sound && !(wish.right.is_stale && is_save)) {
     if (is_save) note_saver(request.name, comm_.everyone);
+    if (wish.is_of_all_members) request = for_task(request);
     request.call = wish.call;
     request.member = comm_.rank();
     request.members = comm_.size();

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "mpi/checkpoint/task_names.hpp"
 #include "mpi/core/error.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/port/waiting.hpp"
@@ -15,7 +16,8 @@ using checkpoint::Outcome;
 
 wire::CheckpointCall request(checkpoint::Task task, std::string_view name,
                              const wire::CheckpointClaim& claim) {
-  return {.call = fresh_contexts(1), .task = task, .name = Name::of(name), .claim = claim};
+  return checkpoint::for_task(
+      {.call = fresh_contexts(1), .task = task, .name = Name::of(name), .claim = claim});
 }
 
 // Whether it has succeeded, once it has ended.

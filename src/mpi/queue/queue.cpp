@@ -5,6 +5,7 @@
 
 #include "base/point.hpp"
 #include "mpi/checkpoint/claims.hpp"
+#include "mpi/checkpoint/task_names.hpp"
 #include "mpi/port/account.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/port/port.hpp"
@@ -28,6 +29,7 @@ Queue& Queue::named(const char* name) {
   const std::size_t length = strnlen(name, kLongest + 1);
   if (length == 0 || length > kLongest)
     throw Error(MPI_ERR_ARG, "the name of a queue has 1 to {} bytes", kLongest);
+  checkpoint::note_queue(name);
   checkpoint::right_to_name = right_to;
   checkpoint::is_name_of_task = [](std::string_view its) { return owner_of(its) != nullptr; };
   return queues.try_emplace(name, name).first->second;

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "mpi/checkpoint/task_names.hpp"
 #include "mpi/comm/comm.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/port/srun_task.hpp"
@@ -19,8 +20,8 @@ bool is_stopping() { return port::channel.page->is_saving_to_stop.load(); }
 
 // Under that name, or else under any.
 void note_nothing_to_save(const wire::CheckpointName& name) {
-  port::tell_engine(wire::CheckpointCall{
-      .call = fresh_contexts(1), .task = wire::CheckpointTask::kEnlist, .name = name});
+  port::tell_engine(checkpoint::for_known_owner(
+      {.call = fresh_contexts(1), .task = wire::CheckpointTask::kEnlist, .name = name}));
 }
 
 // A scheduler signals every process of a job at about the same time. Any other SIGTERM kills the

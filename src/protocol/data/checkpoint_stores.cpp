@@ -9,6 +9,7 @@
 #include "protocol/checkpoint/member_saves.hpp"
 #include "protocol/checkpoint/pacer.hpp"
 #include "protocol/checkpoint/store.hpp"
+#include "protocol/queue/checkpoint_names.hpp"
 
 namespace tidelock::protocol {
 
@@ -240,7 +241,7 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
   }
   auto asked = record.as<wire::CheckpointCall>();
   if (!asked || !asked->is_sound()) return false;
-  if (members() != nullptr) {
+  if (members() != nullptr && asked->claim.team != queue::kAllMembers) {
     const WorldEntry& world = context_.directory.world(context_.directory.world_of(rank));
     asked->name = members()->in_job(AttemptId::of(world).member, asked->name);
   }
