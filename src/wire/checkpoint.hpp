@@ -89,7 +89,7 @@ struct CheckpointClaim {
   std::uint32_t team = kNoTeam;  // these four are for kClaim
   std::uint32_t is_offer = 0;
   std::uint64_t ended_team = kNoTeam;  // whose claim no longer counts
-  std::uint64_t seen = 0;              // the edition that the team has restored or read
+  std::uint64_t seen = 0;  // the edition that the team has restored or read; for a task, its queue
   // The number of a queue's window, which rises with each new queue. A save is by the holder of its
   // task, and a drop is part of its own.
   std::uint64_t queue = 0;
