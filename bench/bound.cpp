@@ -271,6 +271,7 @@ void describe(CLI::App& app, Settings& s) {
   app.add_option("--tiles", s.tiles, "For each thread")->check(CLI::PositiveNumber);
   app.add_option("--tile", s.model.tile, "Cells along each side of a tile")
       ->check(CLI::Range(8, 1024));
+  app.add_flag("--noise", s.model.noise, "As for the example");
   app.add_option("--batch", s.batch, "The most steps between two sends")
       ->check(CLI::PositiveNumber);
   app.add_option("--round", s.round_ms, "Milliseconds between two sends, unless the batch is full")

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Runs the ensemble while machines are lost and join again, and compares it with calm runs.
 
-The defaults are the full storm, which needs 138 hosts. Without --hosts it uses stand-ins.
+The defaults are the dense job's storm, which needs 138 hosts. Without --hosts it uses stand-ins.
 It first times the bare program on the same hosts. No folder need be shared, except for --disk.
 """
 
@@ -21,6 +21,10 @@ STAGES = ["plan", "bound", "calm", "storm", "calm-again", "gather", "compare"]
 BY_HAND = """with --self, losses that you cause yourself, as the stage `plan` lists them: cut the
 host off for --away, or cut its power and then give it the command again, from the stage `storm`"""
 
+# 16 teams with 256 MiB of noise in each rank, for hosts of eight cores and 32 GiB.
+FULL = {"slots": 32, "team_size": 256, "team_span": 0, "spare_machines": 4, "rack": 0, "slow_at": 0}
+FULL |= {"stop_at": 3, "twice_at": 6, "model": "--tile 625 --noise --steps 1600 --members 16"}
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
@@ -28,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add = parser.add_argument
     add("build", type=Path)
+    add("--full", action="store_true", help=f"take the defaults of the job with full data: {FULL}")
     add("--results", type=Path, help="a new folder, on each host; None for one in results/")
     add("--hosts", nargs="+", help="the names of the machines, and then of the spare ones")
     add("--self", help="this host's name, where a scheduler gives the command to every host")
@@ -37,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--spare-machines", type=int, default=10, help="those that start empty")
     add("--slots", type=int, default=128, help="ranks on each machine")
     add("--team-size", type=int, default=16, help="as for mpiexec")
-    add("--team-span", type=int, help="as for mpiexec; None for a machine to each rank")
+    add("--team-span", type=int, help="as for mpiexec; None for the most, and 0 for the least")
     add("--model", default="--steps 400 --members 12288", help="the ensemble's options")
     add("--mpiexec", default="", help="further options for mpiexec")
     add("--bound", default="", help="further options for the bare program, bench/bound")
@@ -51,8 +56,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--losses", type=int, default=10000, help="the most of them")
     add("--rack", type=int, default=8, help="neighbours that crash together, as the third loss")
     add("--slow-at", type=int, default=6, help="the loss at which a machine also turns slow")
+    add("--stop-at", type=int, default=0, help="the loss after which a rank is stopped for good")
+    add("--twice-at", type=int, default=0, help="the loss that strikes the last one's replacement")
+    add("--twice-after", type=float, default=10, help="seconds between those two")
     add("--by-hand", type=int, nargs="+", default=[], metavar="LOSS", help=BY_HAND)
     add("--seed", type=int, help="chooses the victims; None for a fresh one")
+    if parser.parse_args().full:
+        parser.set_defaults(**FULL)
     settings = parser.parse_args()
     count = settings.machines + settings.spare_machines
     if settings.hosts and len(settings.hosts) != count:
@@ -69,7 +79,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--interval, --away and --time-limit must be above 0")
     if settings.seed is None:
         settings.seed = random.randrange(1 << 31)
-    settings.team_span = settings.team_span or settings.team_size
+    if settings.team_span is None:
+        settings.team_span = settings.team_size
     settings.results = (settings.results or Path(time.strftime("results/storm-%F-%T"))).resolve()
     settings.build = settings.build.resolve()
     for stage in settings.stages:

@@ -4,6 +4,7 @@ import argparse
 import base64
 import io
 import json
+import os
 import shlex
 import subprocess
 import tarfile
@@ -33,6 +34,7 @@ def model_of(settings: argparse.Namespace) -> argparse.Namespace:
     parser = argparse.ArgumentParser(allow_abbrev=False)
     for name, default in ("--tile", 64), ("--steps", 400):
         parser.add_argument(name, type=int, default=default)
+    parser.add_argument("--noise", action="store_true")
     parser.add_argument("--layers")
     parser.add_argument("--sleep")
     return parser.parse_known_args(shlex.split(settings.model))[0]
@@ -41,29 +43,36 @@ def model_of(settings: argparse.Namespace) -> argparse.Namespace:
 def lacks_bound(settings: argparse.Namespace) -> str:
     """Why the bare program cannot stand for this job, if so."""
     model = model_of(settings)
-    if (settings.team_size, settings.team_span) != (POD, POD) or model.layers or model.sleep:
-        return f"it needs teams of {POD} that span as many machines, without --layers or --sleep"
-    if settings.hosts and settings.machines % POD:
-        return f"it needs a multiple of {POD} machines"
-    return ""
+    return "it cannot stand for --layers or --sleep" if model.layers or model.sleep else ""
+
+
+def has_pods(settings: argparse.Namespace) -> bool:
+    """Whether the bare program can send this job's strips. Otherwise it only computes."""
+    is_whole = not settings.hosts or settings.machines % POD == 0
+    return (settings.team_size, settings.team_span) == (POD, POD) and is_whole
 
 
 def measure_bound(settings: argparse.Namespace) -> None:
     """Each host that runs the bare program notes its part of the job's rate."""
-    bound = [settings.build / "bench/bound", "--tile", model_of(settings).tile]
+    model = model_of(settings)
+    bound = [settings.build / "bench/bound", "--tile", model.tile, *["--noise"] * model.noise]
+    bound += [] if has_pods(settings) else ["--alone"]
     words = [*map(str, bound), *shlex.split(settings.bound)]
     hosts = (settings.hosts or [])[: settings.machines]
     if not hosts:
-        tiles = max(settings.machines * settings.slots // POD, 1)
-        command = [*words, "--tiles", str(tiles)]
+        ranks = settings.machines * settings.slots
+        threads = POD if has_pods(settings) else min(len(os.sched_getaffinity(0)), ranks)
+        words += [] if has_pods(settings) else ["--seat", "0", "--threads", str(threads)]
+        command = [*words, "--tiles", str(max(ranks // threads, 1))]
         output = subprocess.check_output(command, text=True, timeout=settings.time_limit)
     elif settings.self and settings.self not in hosts:
         return
     else:
+        pod = '--hosts "$pod"' if has_pods(settings) else ""
         script = f"""first=$((TIDELOCK_RANK / {POD} * {POD} + 1))
             pod=$(echo {shlex.quote(",".join(hosts))} | cut -d, -f$first-$((first + {POD - 1})))
             threads=$(($(nproc) < {settings.slots} ? $(nproc) : {settings.slots}))
-            exec {shlex.join(words)} --hosts "$pod" --seat $((TIDELOCK_RANK % {POD})) \\
+            exec {shlex.join(words)} {pod} --seat $((TIDELOCK_RANK % {POD})) \\
                 --threads $threads --tiles $(({settings.slots} / threads))"""
         output = run_on(settings, hosts, PORTS["bound"], script)
     rates = [json.loads(line)["steps_per_second"] for line in output.splitlines()]
@@ -78,7 +87,8 @@ def bound_of(settings: argparse.Namespace) -> float | None:
     rates: list[float] = [rate for path in files for rate in json.loads(path.read_text())]
     if len(rates) != (settings.machines if settings.hosts else 1):
         return None
-    return sum(rates) / (POD if settings.hosts else 1)
+    is_whole_pod = has_pods(settings) and not settings.hosts
+    return sum(rates) / (1 if is_whole_pod else int(settings.team_size))
 
 
 def gather(settings: argparse.Namespace) -> None:

@@ -39,7 +39,8 @@ def job_words(settings: argparse.Namespace, stage: str) -> list[object]:
         words += [settings.build / "tests/mending/ensemble", "--group", settings.team_size]
         words += ["--checkpoint-every", settings.mending] if is_storm else []
     else:
-        words += ["--team-size", settings.team_size, "--team-span", settings.team_span]
+        words += ["--team-size", settings.team_size]
+        words += ["--team-span", settings.team_span] if settings.team_span else []
         words += [settings.build / "examples/ensemble/ensemble"]
     return [*words, *shlex.split(settings.model), "--output", folder, "--check", 0]
 
@@ -53,7 +54,7 @@ class Job:
     def __init__(self, settings: argparse.Namespace, stage: str) -> None:
         self.settings, self.stage, self.part = settings, stage, part_of(settings, stage)
         self.env = {**os.environ, "TIDELOCK_RUN_DIR": str(self.part / "jobs")}
-        self.record: dict[str, Any] = {"struck": [], "slowed": []}
+        self.record: dict[str, Any] = {"struck": [], "slowed": [], "stopped": []}
         self.record_lock = threading.Lock()
         self.process: subprocess.Popen[bytes] | None = None
 
@@ -111,7 +112,9 @@ class Job:
                 continue  # before the loss of power
             if strike.kind == "slow":
                 return self.hold_back(name, strike)
-            if self.process is None or (self.runs_until(strike.at) and self.hit(name, strike)):
+            if strike.kind == "stop":
+                self.stop_rank(name, strike)
+            elif self.process is None or (self.runs_until(strike.at) and self.hit(name, strike)):
                 name = self.bring_back(name, strike, away_at(strikes, strike.back_at))
 
     def hit(self, name: str, strike: Strike) -> bool:
@@ -154,6 +157,19 @@ class Job:
         while self.runs():
             self.tool(*pause, "--host", name)  # so that no other machine has to answer
             time.sleep(SLOW_PAUSE_SECONDS / 5)  # the next order then waits for the machine to wake
+
+    def stop_rank(self, name: str, strike: Strike) -> None:
+        if not self.runs_until(strike.at):
+            return
+        direct = [] if self.settings.self else ["--host", name]
+        status = json.loads(self.tool("status", "--json", "--interval", "0", *direct) or "{}")
+        own = [each for each in status.get("machines", []) if each["name"] == name]
+        if not (ranks := [rank for each in own for rank in each.get("ranks", [])]):
+            return self.say(f"failed: {name} has no rank to stop")
+        stopped = {"host": name, "loss": -strike.loss, "kind": "stop", "time": time.time()}
+        if self.order("fault", "pause", "--for", "0", "--rank", str(max(ranks)), *direct):
+            self.record["stopped"].append(stopped)
+            self.note()
 
     def age(self) -> float:
         return float(time.time() - self.record["start"])

@@ -42,6 +42,9 @@ def losses_of(struck: list[Record], events: list[Record]) -> list[Loss]:
                 loss.settled = event["time"]
         elif event["event"] in ("team_started", "team_ended"):
             attempts[event["team"], event["attempt"]].append(event)
+            for host in event["hosts"] if event.get("cause") == "stalled" else []:
+                for loss in latest(host, event["time"]):
+                    loss.settled = loss.settled or event["time"]
     for restart in (each for each in events if each["event"] == "restarted"):
         if not (last := attempts[restart["team"], restart["attempt"] - 1]):
             continue

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 class Strike:
     loss: int  # from 1; neighbours that crash together share it
     host: int  # in host order
-    kind: str  # kill, silence or slow
+    kind: str  # kill, silence, slow, or stop for one of its ranks
     at: float  # seconds since the job started
     back_at: float
 
@@ -39,6 +39,9 @@ class Hosts:
             self.due = sorted(self.working)
         first = chance.randrange(len(self.due) - count + 1)
         taken = self.due[first : first + count]
+        return self.remove(taken)
+
+    def remove(self, taken: list[int]) -> list[int]:
         self.due = [host for host in self.due if host not in taken]
         self.working = [host for host in self.working if host not in taken]
         return taken
@@ -49,6 +52,12 @@ def plan_strikes(settings: argparse.Namespace) -> list[Strike]:
     strikes: list[Strike] = []
     at = 0.0
     for loss in range(1, settings.losses + 1):
+        if loss == settings.twice_at:  # it is one more, and keeps the others' beat
+            hosts.advance(soon := at + settings.twice_after)
+            (host,) = hosts.remove(hosts.working[-1:])
+            strikes.append(Strike(loss, host, settings.only or "kill", soon, soon + settings.away))
+            hosts.away.append(strikes[-1])
+            continue
         at += chance.expovariate(1 / settings.interval) if settings.random else settings.interval
         if at >= settings.time_limit:
             break
@@ -56,11 +65,15 @@ def plan_strikes(settings: argparse.Namespace) -> list[Strike]:
         if loss == settings.slow_at:
             strikes += [Strike(loss, host, "slow", at, math.inf) for host in hosts.take(1, chance)]
         is_rack = loss == 3 and settings.rack > 1
-        is_crash = is_rack or (chance.random() < 0.5 if settings.random else loss % 2 == 1)
+        is_odd = (loss - (0 < settings.twice_at < loss)) % 2 == 1
+        is_crash = is_rack or (chance.random() < 0.5 if settings.random else is_odd)
         kind = settings.only or ("kill" if is_crash else "silence")
         for host in hosts.take(settings.rack if is_rack else 1, chance):
             strikes.append(Strike(loss, host, kind, at, at + settings.away))
             hosts.away.append(strikes[-1])
+        if loss == settings.stop_at:
+            later = at + settings.interval / 4
+            strikes.append(Strike(loss, chance.choice(hosts.working), "stop", later, later))
     return strikes
 
 

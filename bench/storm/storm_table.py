@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Callable
 from statistics import mean, median
 
-from storm_errands import bound_of, lacks_bound, model_of
+from storm_errands import bound_of, has_pods, lacks_bound, model_of
 from storm_losses import LOSSES, losses_of, lost_team_seconds
 from storm_times import Times
 
@@ -68,8 +68,10 @@ class Outcome:
         ]
         strikes = [strike for record in records for strike in record["struck"]]
         self.struck = Counter(strike["host"] for strike in strikes)
-        self.losses = losses_of(strikes, events)
+        stops = [stop for record in records for stop in record.get("stopped", [])]
+        self.losses = losses_of(strikes + stops, events)
         sick = {name for record in records for name in record["slowed"]} | set(self.struck)
+        sick |= {stop["host"] for stop in stops}
         # A host that was struck saw little, and may have come back to a job that had ended.
         whole = [record for record in records if not record["struck"]] or records
         self.status = max(abs(record["status"]) for record in whole)
@@ -135,6 +137,7 @@ def print_table(settings: argparse.Namespace, runs: list[Outcome]) -> None:
         steps = model_of(settings).steps
         limits = {run: run.summary["members"] * steps / bound for run in runs}
         how = f"all steps at the bare program's {bound:.0f} a second"
+        how += "" if has_pods(settings) else ", with nothing sent"
         row("The limit, s", lambda run: f"{limits[run]:.1f}", how)
         row("Run over limit", lambda run: f"{run.summary[WHOLE] / limits[run]:.2f}")
         row("Rate over the bound's", lambda run: f"{run.summary[RATE] / bound:.0%}")

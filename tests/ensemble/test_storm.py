@@ -18,6 +18,7 @@ def plan(monkeypatch):
 
     usual = {"machines": 32, "spare_machines": 10, "rack": 8, "slow_at": 6, "losses": 200}
     usual |= {"interval": 60, "away": 60, "time_limit": 1e6, "random": False, "only": None}
+    usual |= {"stop_at": 0, "twice_at": 0, "twice_after": 10}
     return lambda **settings: plan_strikes(Namespace(**usual | settings))
 
 
@@ -43,6 +44,20 @@ def test_a_random_plan_has_the_same_rate_and_spares_some_hosts(plan):
     assert sum(strike.kind == "kill" for strike in strikes) == pytest.approx(500, rel=0.15)
     check_that_hosts_are_up(strikes)
     assert len(plan(seed=1, random=True, interval=0.1)) < 42  # all before the first is back
+
+
+def test_a_second_loss_strikes_the_replacement_and_keeps_the_beat(plan):
+    strikes = plan(seed=1, rack=0, slow_at=0, stop_at=1, twice_at=3, losses=5)
+    assert [(strike.kind, strike.at) for strike in strikes] == [
+        ("kill", 60),
+        ("stop", 75),
+        ("silence", 120),
+        ("kill", 130),
+        ("kill", 180),
+        ("silence", 240),
+    ]
+    assert strikes[3].host == 33  # the second spare
+    check_that_hosts_are_up(strikes)
 
 
 def test_a_restart_is_charged_to_the_loss_that_caused_it(monkeypatch):
