@@ -22,8 +22,9 @@ BY_HAND = """with --self, losses that you cause yourself, as the stage `plan` li
 host off for --away, or cut its power and then give it the command again, from the stage `storm`"""
 
 # 16 teams with 256 MiB of noise in each rank, for hosts of eight cores and 32 GiB.
-FULL = {"slots": 32, "team_size": 256, "team_span": 0, "spare_machines": 4, "rack": 0, "slow_at": 0}
-FULL |= {"stop_at": 3, "twice_at": 6, "model": "--tile 625 --noise --steps 1600 --members 16"}
+FULL: dict[str, object] = {"slots": 32, "team_size": 256, "team_span": 0, "spare_machines": 4}
+FULL |= {"rack": 0, "slow_at": 0, "stop_at": 3, "twice_at": 6}
+FULL |= {"model": "--tile 625 --noise --steps 1600 --members 16"}
 
 
 def parse_arguments() -> argparse.Namespace:

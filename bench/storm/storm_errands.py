@@ -64,7 +64,10 @@ def measure_bound(settings: argparse.Namespace) -> None:
         threads = POD if has_pods(settings) else min(len(os.sched_getaffinity(0)), ranks)
         words += [] if has_pods(settings) else ["--seat", "0", "--threads", str(threads)]
         command = [*words, "--tiles", str(max(ranks // threads, 1))]
-        output = subprocess.check_output(command, text=True, timeout=settings.time_limit)
+        try:
+            output = subprocess.check_output(command, text=True, timeout=settings.time_limit)
+        except subprocess.TimeoutExpired:
+            return  # the table then has no limit, as when a host is late
     elif settings.self and settings.self not in hosts:
         return
     else:

@@ -86,6 +86,7 @@ def test_the_verdict_notices_a_healthy_rank_that_was_lost(mpi, tmp_path, design)
         command = [STORM / "storm.py", mpi.build, "--results", tmp_path, "--losses", "0", *options]
         command += ["--machines", "3", "--spare-machines", "1", "--slots", "2", *design]
         command += ["--team-size", "3", "--model", "--steps 30 --tile 16 --members 4"]
+        command += ["--bound", "--warm-up 0 --seconds 0.1"]
         return subprocess.run(command, capture_output=True, text=True, timeout=60)
 
     done = storm()
