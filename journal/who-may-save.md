@@ -42,8 +42,20 @@ The price is that an interrupted drop leaves a queue that hands out nothing more
 
 The fix above guarded saves and forgot drops. A done task's checkpoint is dropped during the rank's later MPI calls, and both that drop and the sync before it went by name. So a rank that computed for a while after `MPIX_Queue_done` deleted a confirmed save of the next queue. A reading of the two changes together found it.
 
-Each such drop now carries its queue's number, and the registrar discards it once that queue is dropped. The old save still goes, because a task's bit "yet to be dropped" is set before its drop begins, and the queue's drop covers those tasks. A discarded drop does not count as a success, so the bit stays for a queue's drop that has to be repeated. The number travels in the claim's `seen`, since its `queue` would mark the live queue as dropped.
+Each such drop now carries its queue's number, and the registrar discards it once that queue is dropped. The old save still goes, because a task's bit "yet to be dropped" is set before its drop begins, and the queue's drop covers those tasks. A discarded drop does not count as a success, so the bit stays for a queue's drop that has to be repeated.
 
 That was the first plan, and it is not enough. The queue's drop does not reach the registrar of a task that is recorded after its survey, or whose bit the last taker's drop has cleared. Telling the registrars of all tasks would cost a drop and a tenure for each, even where nothing was saved. So the tenure also keeps the latest queue whose holder has saved the name, until that save is dropped. Drops for earlier queues are discarded, and that includes the slower of two drops of one queue.
 
-**What is left.** A save by a rank that does not hold the task carries no number, so only the first rule protects it. And the drop of a queue that this job has not opened has no number to give.
+## Saves by others than a holder
+
+That left two cases: a save by a rank that holds no task had no number, and neither had the drop of a queue that this job has not opened. Both came from asking "which queue is this save for?", where the drop needs to know "which drops does this save follow?". Every save can answer that, since every machine knows the placements.
+
+| Option | Verdict |
+|---|---|
+| The registrar looks the queue up in its machine's placements | It is as good, but the stores would need a second table of names, or the mirrors' mutex |
+| **Each rank asks its engine, and the save carries the answer** | Chosen. A local round trip, only for a name like `x/3` that the rank does not hold as a task |
+
+An unopened queue has the number 1, below all others: only a name's first window in a job can come from the folder, so any drop of the name has ended it.
+Four new cases in `tests/queues/test_drops.py` lose a confirmed save without these two numbers.
+
+**What is left.** Links carry placements ahead of messages, but a file does not. A rank that hears of the drop through a file, and saves before its machine has the view, has only the mark that the drop left with the registrar. That covers every task but one which a stranger records during the drop.

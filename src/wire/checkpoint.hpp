@@ -83,16 +83,21 @@ struct CheckpointOffer {
 };
 
 inline constexpr std::uint32_t kNoTeam = UINT32_MAX;
+// Stands for the number of a queue that an earlier job has left, and this one has not opened.
+inline constexpr std::uint64_t kUnopenedQueue = 1;
 
 // By what right a call changes a name.
 struct CheckpointClaim {
   std::uint32_t team = kNoTeam;  // these four are for kClaim
   std::uint32_t is_offer = 0;
   std::uint64_t ended_team = kNoTeam;  // whose claim no longer counts
-  std::uint64_t seen = 0;  // the edition that the team has restored or read; for a task, its queue
-  // The number of a queue's window, which rises with each new queue. A save is by the holder of its
-  // task, and a drop is part of its own.
-  std::uint64_t queue = 0;
+  std::uint64_t seen = 0;              // the edition that the team has restored or read
+  // The rest are for a task's name. A queue has its window's number, which rises with each new one.
+  std::uint64_t held_from = 0;          // a save is by the task's holder, in this queue
+  std::uint64_t after = 0;              // a save follows the drops of all queues up to this one
+  std::uint64_t for_queue = 0;          // a drop is made on its behalf
+  std::uint32_t ends_queue = 0;         // and is part of that queue's own drop
+  std::uint32_t is_of_all_members = 0;  // in an ensemble
 };
 
 // What a call has found, as far as it has come.

@@ -16,7 +16,7 @@ enum class MirrorTask : std::uint32_t {
   kOpen,
   kFind,   // opens it, unless it would have to be made as zeros
   kAwait,  // opens it once another rank has made it
-  kPeek,   // only says whether this job has it
+  kPeek,   // says whether this job has it, and the number of its latest window, if any
   kLookOnDisk,
   kListTasks,  // of a queue, whose checkpoints are in the folder. It opens nothing
   kDrop,
@@ -58,7 +58,7 @@ struct MirrorResult {
   static constexpr Kind kKind = Kind::kMirrorResult;
   std::uint64_t call = 0;
   MirrorOutcome outcome{};
-  Rank target = 0;  // that was opened, or the task that is listed
+  Rank target = 0;  // that was opened or found, or the task that is listed
 };
 
 }  // namespace tidelock::wire

@@ -62,6 +62,10 @@ bool has_cue(const std::string& cue) {
   return std::filesystem::exists(option("cues", "") + "/" + cue);
 }
 
+void await_cue(const std::string& cue) {
+  while (!has_cue(cue)) sleep_for(0.005);
+}
+
 // With `cues`, each task waits for a file of its number, or one named "all".
 void work_off(MPI_Comm comm = MPI_COMM_WORLD) {
   for (MPI_Count task = take(comm); task != MPIX_TASK_NONE; task = take(comm)) {
@@ -455,9 +459,6 @@ CASE(drops_late) {
   protect();
   const bool is_unseen = options.contains("unseen");
   const MPI_Count task = is_unseen ? 1 : 0;
-  const auto await_cue = [](const char* cue) {
-    while (!has_cue(cue)) sleep_for(0.005);
-  };
   if (me == (is_unseen ? 0 : 1)) {
     CHECK_EQ(take(MPI_COMM_SELF), 0);
     save(0, 5, MPI_COMM_SELF);
@@ -474,15 +475,37 @@ CASE(drops_late) {
   }
   await_cue("drop");
   CHECK_MPI(MPIX_Checkpoint_drop(kName));
-  for (MPI_Count each = take(MPI_COMM_SELF); each != task; each = take(MPI_COMM_SELF)) {
+  for (MPI_Count each = MPIX_TASK_NONE; each != task && !options.contains("stranger");) {
     if (each != MPIX_TASK_NONE) done(each, MPI_COMM_SELF);
+    each = take(MPI_COMM_SELF);
   }
   CHECK_EQ(saved_step(task, MPI_COMM_SELF), MPIX_STEP_NONE);
   save(task, 77, MPI_COMM_SELF);
+  while (options.contains("stranger") && take(MPI_COMM_SELF) == MPIX_TASK_NONE) continue;
   printf("saved\n");
   await_signal(1);
   CHECK_EQ(saved_step(task, MPI_COMM_SELF), 77);
   work_off(MPI_COMM_SELF);
+}
+
+// Rank 1 drops first, and is overtaken by rank 0. An earlier job has left the queue.
+CASE(drops_twice) {
+  protect();
+  if (me == 1) {
+    if (options.contains("opens")) CHECK_EQ(take(MPI_COMM_SELF), 2);
+    CHECK_MPI(MPIX_Checkpoint_drop(kName));
+    return signal_to(0);
+  }
+  await_cue("drop");
+  CHECK_MPI(MPIX_Checkpoint_drop(kName));
+  CHECK_EQ(saved_step(2, MPI_COMM_SELF), MPIX_STEP_NONE);
+  for (MPI_Count task = 0; options.contains("holds") && take(MPI_COMM_SELF) != 2; ++task)
+    done(task, MPI_COMM_SELF);
+  save(2, 77, MPI_COMM_SELF);
+  printf("saved\n");
+  await_cue("restore");
+  printf("restored %lld\n", static_cast<long long>(saved_step(2, MPI_COMM_SELF)));
+  await_signal(1);
 }
 
 // Rank 1 takes once rank 0's drop has cleared the queue.
@@ -490,7 +513,7 @@ CASE(takes_during_a_drop) {
   if (me == 0) CHECK_EQ(take(MPI_COMM_SELF), 0);
   barrier();
   if (me == 0) return CHECK_MPI(MPIX_Checkpoint_drop(kName));
-  while (!has_cue("take")) sleep_for(0.005);
+  await_cue("take");
   say(MPI_COMM_SELF, take(MPI_COMM_SELF));
 }
 

@@ -1,5 +1,7 @@
 """Nothing of a dropped queue reaches a new one of that name, whatever its takers are doing."""
 
+import pytest
+
 from harness.cases import passed
 from queues.support import PROGRAM, await_take
 
@@ -40,15 +42,37 @@ def test_a_pending_drop_neither_leaves_the_old_save_nor_takes_the_new(mpi, tmp_p
     finish_late_drop(job, tmp_path)
 
 
-def test_a_drop_that_begins_during_the_queues_spares_the_new_save(mpi, points, tmp_path):
+@pytest.mark.parametrize("saver", ["holder", "stranger"])
+def test_a_drop_that_begins_during_the_queues_spares_the_new_save(mpi, points, tmp_path, saver):
     cleared = points.hold("queue_cleared")
-    job = start_late_drop(mpi, tmp_path, "unseen=1")
+    job = start_late_drop(mpi, tmp_path, "unseen=1", f"{saver}=1")
     (tmp_path / "drop").touch()
     cleared.wait()
     (tmp_path / "record").touch()
     job.wait_for("^recorded")
     cleared.release()
     finish_late_drop(job, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "words", [[], ["holds=1"], ["opens=1"]], ids=["stranger", "holder", "opened"]
+)
+def test_the_slower_of_two_drops_spares_a_later_save(mpi, points, tmp_path, words):
+    options = ["--checkpoint-dir", tmp_path / "folder"]
+    mpi.run(PROGRAM, "leaves_early", "after=2", "saves=1", options=options, check=False)
+    closed = points.hold("queue_closed")
+    cleared = points.hold("queue_cleared", skip=1)
+    job = mpi.start(PROGRAM, "drops_twice", f"cues={tmp_path}", *words, options=options, **LAYOUT)
+    closed.wait()
+    (tmp_path / "drop").touch()
+    job.wait_for("^saved")
+    closed.release()
+    cleared.wait()
+    (tmp_path / "restore").touch()
+    job.wait_for("^restored")
+    assert "restored 77" in job.output
+    cleared.release()
+    assert passed(job.wait()) == [0, 1]
 
 
 def test_a_queue_hands_out_nothing_during_its_drop(mpi, points, tmp_path):

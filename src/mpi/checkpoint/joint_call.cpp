@@ -36,6 +36,7 @@ struct Wish {
   bool is_window = false;  // the name's
   bool is_of_all_members = false;
   TaskRight right;
+  std::uint64_t after = 0;  // as in wire::CheckpointClaim
 };
 
 Wish combine(const Wish& lower, const Wish& higher) {
@@ -45,6 +46,7 @@ Wish combine(const Wish& lower, const Wish& higher) {
   both.is_of_all_members |= higher.is_of_all_members;
   both.right = {lower.right.is_stale || higher.right.is_stale,
                 std::max(lower.right.queue, higher.right.queue)};
+  both.after = std::max(lower.after, higher.after);
   both.unanimous &= higher.unanimous && lower.name == higher.name && lower.step == higher.step &&
                     lower.task == higher.task && lower.in_background == higher.in_background;
   return both;
@@ -90,6 +92,8 @@ void JointCall::run(const char* name) {
     prepare();
     await_results_of_saves(request.name);
     if (right_to_name != nullptr) wish.right = right_to_name(request.name.text());
+    if (is_save)
+      wish.after = wish.right.queue != 0 ? wish.right.queue - 1 : last_dropped_owner(request.name);
   });
   wish.sound = !error;
   attempt(error, [&] {
@@ -106,7 +110,8 @@ void JointCall::run(const char* name) {
     request.call = wish.call;
     request.member = comm_.rank();
     request.members = comm_.size();
-    request.claim.queue = wish.right.queue;
+    request.claim.held_from = wish.right.queue;
+    request.claim.after = wish.after;
     attempt(error, [&] {
       if (is_save) claim(comm_, request.name, request.offer.machines != 0);
       take_part();

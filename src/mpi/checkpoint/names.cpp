@@ -5,6 +5,7 @@
 #include "mpi/port/waiting.hpp"
 #include "mpi/port/worlds.hpp"
 #include "mpi/rma/mirrored.hpp"
+#include "protocol/queue/checkpoint_names.hpp"
 
 namespace tidelock::mpi::checkpoint {
 namespace {
@@ -36,6 +37,14 @@ bool is_checkpoint(std::string_view name, const std::function<bool()>& is_moot) 
 bool is_window(const Name& name) {
   return !port::is_in_ensemble() &&
          MirrorCall(MirrorCall::Task::kPeek, name.text()).await() == MirrorCall::Outcome::kDone;
+}
+
+std::uint64_t last_dropped_owner(const Name& name) {
+  const auto owner = protocol::queue::owner_of(name.text());
+  if (!owner || owner->queue.empty()) return 0;
+  const MirrorCall latest(MirrorCall::Task::kPeek, owner->queue);
+  const bool is_there = latest.await() == MirrorCall::Outcome::kDone;
+  return latest.has_target() ? latest.target() - (is_there ? 1 : 0) : 0;
 }
 
 void drop(const Name& name) {

@@ -7,6 +7,8 @@ namespace tidelock::mpi::checkpoint {
 
 // Whether the job has a mirrored window of that name.
 bool is_window(const Name& name);
+// If the name has the form of a task's: no queue up to this number has that task any more.
+std::uint64_t last_dropped_owner(const Name& name);
 
 // Drops the checkpoints of a queue's tasks, if the name is a queue's. If this job has opened that,
 // it also closes it, and returns its window's number. The layer of queues sets it.

@@ -30,7 +30,7 @@ wire::CheckpointCall for_task(wire::CheckpointCall call) {
   const auto owner = protocol::queue::owner_of(call.name.text());
   if (!owner || !port::is_in_ensemble()) return call;
   queues.emplace(owner->queue);
-  call.claim.team = protocol::queue::kAllMembers;
+  call.claim.is_of_all_members = 1;
   return call;
 }
 

@@ -48,10 +48,12 @@ Rank clear(const std::string& name) {
   if (stored.await() == MirrorCall::Outcome::kMissing) return 0;
   stored.check();
   const Closed closed = close(name);
-  drop_now(name, closed.tasks, {.queue = closed.number});
+  point("queue_closed");
+  const std::uint64_t number = closed.number != 0 ? closed.number : wire::kUnopenedQueue;
+  drop_now(name, closed.tasks, {.for_queue = number, .ends_queue = 1});
   std::set<Task> others(stored.listed().begin(), stored.listed().end());
   std::erase_if(others, [&](Task task) { return closed.tasks.contains(task); });
-  drop_now(name, others, {.seen = closed.number});
+  drop_now(name, others, {.for_queue = number});
   point("queue_cleared");
   return closed.number;
 }

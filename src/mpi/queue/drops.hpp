@@ -24,7 +24,7 @@ class Drops final : message::Task {
  public:
   using Tasks = std::vector<protocol::queue::Task>;
 
-  Drops(std::string queue, Rank number) : queue_(std::move(queue)), claim_{.seen = number} {}
+  Drops(std::string queue, Rank number) : queue_(std::move(queue)), claim_{.for_queue = number} {}
 
   void begin(protocol::queue::Task task);
   void await() const;
@@ -38,7 +38,7 @@ class Drops final : message::Task {
   bool is_idle() const { return forgetting_.empty() && !sync_ && dropping_.empty(); }
 
   const std::string queue_;
-  const wire::CheckpointClaim claim_;  // so that a late drop spares the saves of a later queue
+  const wire::CheckpointClaim claim_;  // so that a late drop spares what is saved after the queue's
   Calls forgetting_;
   Tasks unsynced_;
   Tasks syncing_;  // their results were safe before `sync_` began

@@ -29,7 +29,8 @@ class MirrorCall {
   Outcome await() const;
   // Waits, and throws the error for any outcome but kDone.
   void check() const;
-  // That was opened.
+  // That was opened, or that kPeek has found.
+  bool has_target() const { return target_.has_value(); }
   Rank target() const { return *target_; }
   // By kListTasks.
   const std::vector<std::int64_t>& listed() const { return listed_; }

@@ -15,24 +15,24 @@ struct Tenure {
   }
   void grant(const wire::CheckpointClaim& claim, std::uint64_t edition) {
     *this = {claim.team, claim.is_offer, claim.is_offer != 0 ? 0 : edition, dropped_queue,
-             saving_queue};
+             saved_after};
   }
   // A drop frees the name. If it is part of a queue's drop, that queue's holders lose it for good.
   void drop(const wire::CheckpointClaim& claim, bool stays_on_disk) {
-    *this = {.dropped_queue = std::max(dropped_queue, claim.queue),
-             .saving_queue = stays_on_disk ? saving_queue : 0};
+    *this = {.dropped_queue = std::max(dropped_queue, claim.ends_queue != 0 ? claim.for_queue : 0),
+             .saved_after = stays_on_disk ? saved_after : 0};
   }
   void note_save(const wire::CheckpointClaim& claim) {
-    saving_queue = std::max(saving_queue, claim.queue);
+    saved_after = std::max(saved_after, claim.after);
   }
   bool discards_save(const wire::CheckpointClaim& claim) const {
-    return claim.queue != 0 && claim.queue <= dropped_queue;
+    return claim.held_from != 0 && claim.held_from <= dropped_queue;
   }
-  // What it was meant for is gone, and a later queue may have the name. In the drop of a done task,
-  // `seen` is the number of that task's queue. A queue's own drop may have to be repeated.
+  // What it was meant for is gone, and others may have the name. A queue's own drop may have to be
+  // repeated.
   bool discards_drop(const wire::CheckpointClaim& claim) const {
-    if (claim.queue != 0) return claim.queue < saving_queue;
-    return claim.seen != 0 && (claim.seen <= dropped_queue || claim.seen < saving_queue);
+    const std::uint64_t gone = std::max(saved_after, claim.ends_queue != 0 ? 0 : dropped_queue);
+    return claim.for_queue != 0 && claim.for_queue <= gone;
   }
 
   bool blank() const { return *this == Tenure{}; }
@@ -42,7 +42,7 @@ struct Tenure {
   std::uint32_t is_offered = 0;
   std::uint64_t replaced = 0;  // the edition before that team's save
   std::uint64_t dropped_queue = 0;
-  std::uint64_t saving_queue = 0;  // the latest whose holder has saved the name since its drop
+  std::uint64_t saved_after = 0;  // the name has been saved since the drop of all queues up to this
 };
 
 }  // namespace tidelock::protocol::checkpoint

@@ -9,7 +9,6 @@
 #include "protocol/checkpoint/member_saves.hpp"
 #include "protocol/checkpoint/pacer.hpp"
 #include "protocol/checkpoint/store.hpp"
-#include "protocol/queue/checkpoint_names.hpp"
 
 namespace tidelock::protocol {
 
@@ -241,7 +240,7 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
   }
   auto asked = record.as<wire::CheckpointCall>();
   if (!asked || !asked->is_sound()) return false;
-  if (members() != nullptr && asked->claim.team != queue::kAllMembers) {
+  if (members() != nullptr && asked->claim.is_of_all_members == 0) {
     const WorldEntry& world = context_.directory.world(context_.directory.world_of(rank));
     asked->name = members()->in_job(AttemptId::of(world).member, asked->name);
   }

@@ -38,7 +38,8 @@ bool Mirrors::serve(Call& call) {
   const Version next = (window != nullptr ? window->placement.version : 0) + 1;
   call.wish.reset();
   if (task == MirrorTask::kPeek) {
-    answer(call, exists ? MirrorOutcome::kDone : MirrorOutcome::kMissing);
+    answer(call, exists ? MirrorOutcome::kDone : MirrorOutcome::kMissing,
+           window != nullptr ? wire::kFirstMirror + window->id : 0);
   } else if (task == MirrorTask::kLookOnDisk) {
     look_on_disk(call);
   } else if (task == MirrorTask::kDrop && window != nullptr) {

@@ -10,9 +10,6 @@
 
 namespace tidelock::protocol::queue {
 
-// In an ensemble, a call for a task's checkpoint has this as the team of its claim.
-inline constexpr std::uint32_t kAllMembers = UINT32_MAX - 1;
-
 struct Owner {
   std::string_view queue;
   Task task = -1;
