@@ -75,6 +75,7 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
     return in_a_row_plan(options.machines, options.victims, length_or(3));
   if (options.scenario == "silent-start") return silent_start_plan(options.machines);
   if (options.scenario == "overload") return overload_plan(options.machines, length_or(4));
+  if (options.scenario == "stops") return stops_plan(random, options.machines, length_or(0.95));
   if (options.scenario == "pauses") {
     return pause_plan(random, options.machines, options.trials, length_or(2));
   }
@@ -160,7 +161,7 @@ int main(int argc, char** argv) try {
   for (const auto& [name, kind] : tidelock::simulator::kSicknesses) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"worlds", "series", "joins", "storm", "sponsors-crash"});
   scenarios.insert(scenarios.end(), {"joins-in-delay", "exodus", "absences", "slow", "in-a-row",
-                                     "silent-start", "overload"});
+                                     "silent-start", "overload", "stops"});
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"rush", "attempts", "teams", "unheard-end", "unheard-death"});
   scenarios.insert(scenarios.end(), {"team-joins", "old-age"});

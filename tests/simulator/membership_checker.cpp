@@ -114,6 +114,12 @@ void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
     const Fault& first = simulation_.plan.faults.at(0);
     require(!first.is_sickness() || first.machines[subject],
             "m{} was expelled in place of the sick machine", subject);
+    const auto stops_same_machine = [&](const Fault& each) {
+      return each.kind == Kind::kPause && each.machines == first.machines;
+    };
+    require(first.machines[subject] || first.machines.count() > 1 || expelled_.size() < 3 ||
+                !std::ranges::all_of(simulation_.plan.faults, stops_same_machine),
+            "m{} was expelled in place of the one that stops", subject);
     if (first.is_sickness()) {
       simulation_.statistics.note("sick machine expelled after, s",
                                   seconds(simulation_.scheduler.now() - first.at));

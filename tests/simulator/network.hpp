@@ -21,7 +21,7 @@ class Network {
     if (!is_stream && plan_.gag.stops(from, to, scheduler_.now())) return std::nullopt;
     const std::optional<Time> leaving = pass_through(from, bytes);
     if (!leaving) return std::nullopt;
-    Time delay = *leaving + random_.between(400us, 900us) + lateness();
+    Time delay = *leaving + random_.between(400us, 900us) / plan_.network_speed + lateness();
     for (const Fault* fault : faults_) {
       if (fault->blocks(from, to, is_stream)) return std::nullopt;
       if (fault->kind == Fault::Kind::kLoss && random_.chance(0.2)) return std::nullopt;

@@ -534,6 +534,18 @@ Plan overload_plan(std::size_t machines, Time stall) {
   return plan;
 }
 
+Plan stops_plan(Random& random, std::size_t machines, Time stop) {
+  Plan plan = queue_plan(machines, machines - 1);
+  plan.longest_rest = 25s;  // an idle link needs several ticks to show that it has recovered
+  plan.job.expel_after = 5s;
+  plan.waits_are_bounded = false;
+  plan.network_speed = 20;  // so that a whole run of trials fits between two stops
+  const Time awake = random.between(10ms, 50ms);
+  for (plan.finish = 1s; plan.finish < 30s; plan.finish += stop + awake)
+    add_fault(plan, Kind::kPause, plan.finish, stop).machines.set(0);
+  return plan;
+}
+
 void vary_clocks(Random& random, Plan& plan, double lag) {
   for (MachineId machine = 0; machine < plan.job.machines.size(); ++machine) {
     plan.clock_gains[machine] = gain_for(lag) * random.pick({0.0, 0.0, 0.2, 0.6, 1.0});

@@ -112,6 +112,7 @@ struct Plan {
   };
   std::optional<Bottleneck> bottleneck;
   double loss = 0;
+  int network_speed = 1;    // over the usual
   bool loaded = false;      // one packet or tick in a hundred is 30 to 70 ms late
   bool cold_links = false;  // the first packet after 30 idle seconds is up to 2 s late
 
@@ -200,6 +201,8 @@ Plan in_a_row_plan(std::size_t machines, std::size_t victims, Time gap);
 Plan silent_start_plan(std::size_t machines);
 // One machine runs for only 50 ms after each `stall`.
 Plan overload_plan(std::size_t machines, Time stall);
+// The same with stops so short that it is never found silent.
+Plan stops_plan(Random& random, std::size_t machines, Time stop);
 // Gives the machines of any plan clocks whose rates differ by up to the fraction `lag`.
 void vary_clocks(Random& random, Plan& plan, double lag);
 

@@ -244,6 +244,11 @@ def test_a_machine_that_stalls_for_less_than_expel_after_at_a_time_stays(mpi, st
     require("live machines expelled" not in output, output)
 
 
+def test_a_machine_that_keeps_being_stopped_has_no_other_expelled_in_its_place(mpi):
+    output = simulate(mpi, "stops", "--machines", 5, "--pause", 1.5, "--seeds", 100)
+    assert figure(output, "live machines expelled") > 10
+
+
 @pytest.mark.parametrize("first", range(1, 1001, 125))
 def test_a_cut_between_one_pair_fails_calls_within_10_s(mpi, first):
     output = simulate(mpi, "cut-pair", "--machines", 4, "--seed", first, "--seeds", 125)

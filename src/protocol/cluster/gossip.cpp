@@ -299,7 +299,9 @@ std::vector<MachineId> Gossip::witnesses() const {
   return found;
 }
 
+// A machine that keeps being stopped gets its links stuck, however well it does between two stops.
 void Gossip::trial_passed(std::uint64_t trials, Time now) {
+  if (roster_.has_just_been_stopped(now)) return;
   for (const NewsItem& item : stalls_.clearances(roster_.final(), trials)) learn(item, now);
 }
 

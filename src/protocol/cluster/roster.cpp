@@ -52,6 +52,11 @@ void Roster::woke(Time slept, Time now) {
   sleeps_[now] += slept;
 }
 
+bool Roster::has_just_been_stopped(Time now) const {
+  return std::any_of(sleeps_.upper_bound(now - timing::kJustWoken), sleeps_.end(),
+                     [](const auto& each) { return each.second >= timing::kLease / 2; });
+}
+
 // Only a sleep can explain that this machine has seen less of a silence. Those that have returned
 // meanwhile first get time to be heard.
 void Roster::note_cut_off_elsewhere(const MachineSet& machines, Time now) {

@@ -48,6 +48,8 @@ class Roster {
   }  // of a rank there
   void note_repairs(Time now) { repairs_until_ = now + timing::kRepairsMemory; }
   void woke(Time slept, Time now);
+  // For long enough to make an answer late.
+  bool has_just_been_stopped(Time now) const;
   // Brings the states that are not final up to date.
   void review(Time now);
 
