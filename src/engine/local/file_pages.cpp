@@ -5,6 +5,7 @@
 #include <sys/sysmacros.h>
 
 #include <array>
+#include <climits>
 #include <fstream>
 #include <sstream>
 #include <vector>
@@ -57,6 +58,12 @@ FilePages::Shared mapping_in(const std::string& line) {
   return {addresses, place};
 }
 
+FilePages::Shared mapping_in(const MappingQuery& query) {
+  return {{static_cast<std::int64_t>(query.begin), static_cast<std::int64_t>(query.end)},
+          {makedev(query.device_major, query.device_minor), query.inode,
+           static_cast<std::int64_t>(query.offset)}};
+}
+
 }  // namespace
 
 bool is_write_protected(pid_t thread, const Stretch& addresses) {
@@ -68,30 +75,49 @@ bool is_write_protected(pid_t thread, const Stretch& addresses) {
 }
 
 OpenMappings open_mappings(const std::string& folder) {
-  const ino_t ipc_namespace = ipc_namespace_in(folder);
+  const ino_t ipc_namespace = ipc_namespace_in(folder);  // first, since the thread may end
   Fd maps(open((folder + "/maps").c_str(), O_RDONLY | O_CLOEXEC));
   if (!MappingQuery{.filter = MappingQuery::kOrNext}.ask(maps)) maps.reset();
   return {std::move(maps), ipc_namespace};
 }
 
-bool FilePages::survey(const std::string& folder) {
-  parts_.clear();
-  shared_.clear();
-  const ino_t ipc_namespace = ipc_namespace_in(folder);  // first, since the thread may end
+bool FilePages::survey(const std::string& folder, const Stretch& addresses) {
+  const OpenMappings process = open_mappings(folder);
+  *this = {};
+  if (process.maps && ask_about(process, addresses)) return true;
+  *this = {};
   std::ifstream maps(folder + "/maps");
   if (maps.peek() == EOF) return false;
   for (std::string line; std::getline(maps, line);) {
     const auto path = std::string_view(line).substr(std::min(line.find('/'), line.size()));
-    const bool on_disk = is_on_disk(path);
     const bool is_shared = mode_in(line).ends_with('s');
-    if (!on_disk && !is_shared) continue;
-    auto [addresses, place] = mapping_in(line);
-    if (is_system_v(path)) place.ipc_namespace = ipc_namespace;
-    if (on_disk)
-      parts_.emplace(addresses.end, Part{static_cast<std::uint64_t>(addresses.begin), is_shared});
-    if (is_shared) shared_.emplace(addresses.end, Shared{addresses, place});
+    if (is_shared || is_on_disk(path)) note(mapping_in(line), is_shared, path, process);
   }
   return !maps.bad();
+}
+
+bool FilePages::ask_about(const OpenMappings& process, const Stretch& addresses) {
+  std::array<char, PATH_MAX> name;
+  for (std::int64_t next = std::max<std::int64_t>(addresses.begin, 0); next < addresses.end;) {
+    MappingQuery query{.filter = MappingQuery::kOrNext,
+                       .address = static_cast<std::uint64_t>(next),
+                       .name_bytes = name.size(),
+                       .name = name.data()};
+    if (!query.ask(process.maps)) return errno == ENOENT;
+    const Shared mapping = mapping_in(query);
+    note(mapping, (query.flags & MappingQuery::kShared) != 0,
+         query.name_bytes > 0 ? name.data() : "", process);
+    next = mapping.addresses.end;
+  }
+  return true;
+}
+
+void FilePages::note(Shared mapping, bool is_shared, std::string_view path,
+                     const OpenMappings& process) {
+  const auto [begin, end] = mapping.addresses;
+  if (is_system_v(path)) mapping.place.ipc_namespace = process.ipc_namespace;
+  if (is_on_disk(path)) parts_.emplace(end, Part{static_cast<std::uint64_t>(begin), is_shared});
+  if (is_shared) shared_.emplace(end, mapping);
 }
 
 std::vector<FilePages::Shared> FilePages::ask_for_shared(
@@ -102,12 +128,12 @@ std::vector<FilePages::Shared> FilePages::ask_for_shared(
   for (Stretch mapped{0, 0}, wanted; !(wanted = next(mapped.end)).empty();) {
     query.address = std::max(wanted.begin, mapped.end);
     if (!query.ask(process.maps)) break;
-    mapped = {static_cast<std::int64_t>(query.begin), static_cast<std::int64_t>(query.end)};
+    Shared mapping = mapping_in(query);
+    mapped = mapping.addresses;
     if ((query.flags & kBoth) != kBoth || !next(mapped.begin).meets(mapped)) continue;
-    found.push_back({mapped,
-                     {makedev(query.device_major, query.device_minor), query.inode,
-                      static_cast<std::int64_t>(query.offset),
-                      is_system_v_at(process.maps, query.begin) ? process.ipc_namespace : 0}});
+    if (is_system_v_at(process.maps, query.begin))
+      mapping.place.ipc_namespace = process.ipc_namespace;
+    found.push_back(mapping);
   }
   return found;
 }

@@ -24,7 +24,6 @@ struct OpenMappings {
   ino_t ipc_namespace = 0;
 };
 
-// For ask_for_shared().
 OpenMappings open_mappings(const std::string& folder);
 
 class FilePages {
@@ -36,9 +35,9 @@ class FilePages {
     FilePlace place;  // of the first
   };
 
-  // Reads a thread's folder in /proc. Returns whether it could, which it cannot once that has
-  // ended.
-  bool survey(const std::string& folder);
+  // Finds at least the mappings that meet these addresses, in a thread's folder in /proc. Returns
+  // whether it could, which it cannot once that has ended.
+  bool survey(const std::string& folder, const Stretch& addresses = Stretch::everything());
   // The shared, writable mappings that meet the stretches of `next`, which gives the first that
   // ends after an address. It asks about no others.
   static std::vector<Shared> ask_for_shared(const OpenMappings& process,
@@ -66,6 +65,8 @@ class FilePages {
   };
   using Parts = std::map<std::uint64_t, Part>;  // of mappings, by their ends
 
+  bool ask_about(const OpenMappings& process, const Stretch& addresses);
+  void note(Shared mapping, bool is_shared, std::string_view path, const OpenMappings& process);
   void forget(Parts::iterator part, std::uint64_t page);
 
   Parts parts_;

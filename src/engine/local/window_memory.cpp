@@ -130,12 +130,13 @@ ProcessMemory::ProcessMemory(Gates& gates, Exposures& exposures, RankPort& owner
   check({});  // the system may refuse to let any byte be read
   if (size == 0) return;
   FilePages survey;
-  read_mappings([&](const std::string& folder) { return survey.survey(folder); });
+  const Stretch addresses = addresses_of(address, size);
+  read_mappings([&](const std::string& folder) { return survey.survey(folder, addresses); });
   take_files_from(survey);
   for (const Run& end : {Run{0, 1}, Run{size - 1, 1}}) {
     if (!files_.meet(address + end.offset, address + end.offset + 1)) check({&end, 1});
   }
-  expose(survey, addresses_of(address, size));
+  expose(survey, addresses);
 }
 
 void ProcessMemory::read_mappings(const std::function<bool(const std::string& folder)>& read) {
