@@ -10,6 +10,8 @@
 namespace tidelock::mpi::memory {
 namespace {
 
+constexpr std::size_t kHugePage = 2 << 20;
+
 struct Withheld {
   MutableBytes pages;
   std::uint64_t offset = 0;   // in the arena
@@ -28,12 +30,37 @@ void restore_action() {
   if (catching.exchange(false)) sigaction(SIGSEGV, &programs_action, nullptr);
 }
 
+// It lies as the block does among huge pages, so that those can be moved whole.
+std::byte* room_for(MutableBytes pages) {
+  const auto map = [](std::size_t bytes) {
+    void* room = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return room != MAP_FAILED ? static_cast<std::byte*>(room) : nullptr;
+  };
+  std::byte* const wide = pages.size() >= kHugePage ? map(pages.size() + kHugePage) : nullptr;
+  if (wide == nullptr) return map(pages.size());
+  const std::size_t lead = static_cast<std::size_t>(pages.data() - wide) % kHugePage;
+  if (lead > 0) munmap(wide, lead);
+  munmap(wide + lead + pages.size(), kHugePage - lead);
+  return wide + lead;
+}
+
+// This is cheaper than faults, and huge pages are cheaper still, also to fork and to unmap. They
+// are taken only where they will be filled. Advice is for the whole copy, which must stay one
+// mapping.
+void populate(const Withheld& block, std::byte* start, std::size_t bytes) {
+  const std::size_t lead = -reinterpret_cast<std::uintptr_t>(start) % kHugePage;
+  if (bytes >= lead + kHugePage) {
+    madvise(block.copy, block.pages.size(), MADV_HUGEPAGE);
+    madvise(start + lead, (bytes - lead) / kHugePage * kHugePage, MADV_POPULATE_WRITE);
+    madvise(block.copy, block.pages.size(), MADV_NOHUGEPAGE);
+  }
+  madvise(start, bytes, MADV_POPULATE_WRITE);
+}
+
 // Holes stay holes, so untouched pages cost nothing.
 bool make_copy(Withheld& block) {
-  void* room =
-      mmap(nullptr, block.pages.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (room == MAP_FAILED) return false;
-  block.copy = static_cast<std::byte*>(room);
+  block.copy = room_for(block.pages);
+  if (block.copy == nullptr) return false;
   const int arena = port::channel.arena;
   const auto first = static_cast<off_t>(block.offset);
   const off_t end = first + std::ssize(block.pages);
@@ -43,7 +70,7 @@ bool make_copy(Withheld& block) {
     if (at >= end) break;
     const off_t hole = std::min(lseek(arena, at, SEEK_HOLE), end);
     if (hole < 0) return false;
-    madvise(block.copy + (at - first), hole - at, MADV_POPULATE_WRITE);  // cheaper than faults
+    populate(block, block.copy + (at - first), hole - at);
     while (at < hole) {  // one call reads under 2 GiB
       const ssize_t bytes = pread(arena, block.copy + (at - first), hole - at, at);
       if (bytes <= 0) return false;
