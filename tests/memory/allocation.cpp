@@ -1,7 +1,11 @@
 // MPI_Alloc_mem, alignment, and windows under the limits that a site may set.
+#include <sys/resource.h>
+#include <sys/wait.h>
+
 #include <algorithm>
 #include <array>
 #include <random>
+#include <span>
 
 #include "harness/window.hpp"
 #include "memory/arena_size.hpp"
@@ -76,14 +80,69 @@ CASE(pieces_never_overlap_and_their_memory_goes_back) {
   CHECK(memory_kib(getpid(), "RssShmem") < 70 << 10);
 }
 
+// Only a word of each page is written, so every fault of the second half is for a new page.
+CASE(large_pieces_of_any_size_reuse_pages) {
+  constexpr int kTurns = 2000;
+  constexpr std::size_t kPage = 4096 / sizeof(Cell);
+  std::mt19937 random(me);
+  std::vector<std::span<Cell>> pieces(20);
+  const auto faults = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_minflt;
+  };
+  long halfway = 0;
+  long pages = 0;
+  for (int turn = 0; turn < kTurns; ++turn) {
+    if (turn == kTurns / 2) halfway = faults(), pages = 0;
+    const std::size_t mark = random() % pieces.size();
+    std::span<Cell>& piece = pieces[mark];
+    for (std::size_t i = 0; i < piece.size(); i += kPage) CHECK_EQ(piece[i], mark + i);
+    CHECK_MPI(MPI_Free_mem(piece.data()));
+    const std::size_t cells = 10000 + random() % 900000;
+    Cell* base = nullptr;
+    CHECK_MPI(MPI_Alloc_mem(static_cast<MPI_Aint>(cells * kCell), MPI_INFO_NULL, &base));
+    piece = {base, cells};
+    for (std::size_t i = 0; i < cells; i += kPage, ++pages) piece[i] = static_cast<Cell>(mark + i);
+  }
+  CHECK_MSG(faults() - halfway < pages / 20, "%ld of %ld pages", faults() - halfway, pages);
+}
+
+// The pieces that stay lie among those that go, and a child's frees must not reach them either.
+CASE(memory_goes_back_from_between_pieces) {
+  constexpr MPI_Aint kKept = 100000;
+  constexpr MPI_Aint kFreed = 3000000;
+  std::vector<std::pair<char*, char*>> pairs(50);
+  for (auto& [kept, freed] : pairs) {
+    CHECK_MPI(MPI_Alloc_mem(kFreed, MPI_INFO_NULL, &freed));
+    CHECK_MPI(MPI_Alloc_mem(kKept, MPI_INFO_NULL, &kept));
+    std::memset(freed, 1, kFreed);
+    std::memset(kept, 2, kKept);
+  }
+  const auto free_and_check = [&] {
+    for (const auto& [kept, freed] : pairs) {
+      CHECK_EQ(std::count(freed, freed + kFreed, 1), kFreed);
+      CHECK_MPI(MPI_Free_mem(freed));
+    }
+    for (const auto& [kept, freed] : pairs) CHECK_EQ(std::count(kept, kept + kKept, 2), kKept);
+  };
+  if (fork() == 0) free_and_check(), _exit(0);
+  int status = -1;
+  CHECK(wait(&status) > 0 && status == 0);
+  free_and_check();
+  CHECK(memory_kib(getpid(), "RssShmem") < 75 << 10);
+}
+
 CASE(only_a_live_piece_can_be_freed) {
   std::array<char*, 2> pieces{};
-  for (char*& piece : pieces) CHECK_MPI(MPI_Alloc_mem(100, MPI_INFO_NULL, &piece));
-  CHECK_CLASS(MPI_Free_mem(pieces[0] + 8), MPI_ERR_BASE);
-  CHECK_CLASS(MPI_Free_mem(pieces.data()), MPI_ERR_BASE);
-  for (char* piece : pieces) {
-    CHECK_MPI(MPI_Free_mem(piece));
-    CHECK_CLASS(MPI_Free_mem(piece), MPI_ERR_BASE);
+  for (const MPI_Aint bytes : {100, 60000, 100000}) {
+    for (char*& piece : pieces) CHECK_MPI(MPI_Alloc_mem(bytes, MPI_INFO_NULL, &piece));
+    CHECK_CLASS(MPI_Free_mem(pieces[0] + 8), MPI_ERR_BASE);
+    CHECK_CLASS(MPI_Free_mem(pieces.data()), MPI_ERR_BASE);
+    for (char* piece : pieces) {
+      CHECK_MPI(MPI_Free_mem(piece));
+      CHECK_CLASS(MPI_Free_mem(piece), MPI_ERR_BASE);
+    }
   }
   CHECK_CLASS(MPI_Alloc_mem(INT64_MAX, MPI_INFO_NULL, pieces.data()), MPI_ERR_NO_MEM);
 }

@@ -64,6 +64,8 @@ def test_memory_of_the_dead(mpi):
     [
         "pieces_outnumber_mappings",
         "pieces_never_overlap_and_their_memory_goes_back",
+        "large_pieces_of_any_size_reuse_pages",
+        "memory_goes_back_from_between_pieces",
         "only_a_live_piece_can_be_freed",
     ],
 )

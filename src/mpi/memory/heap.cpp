@@ -39,8 +39,7 @@ void check_plausible(std::int64_t bytes) {
 }
 
 std::optional<std::uint64_t> take_own(std::uint64_t pages) {
-  const wire::Heaps& heaps = channel.page->heaps;
-  if (pages > heaps.own_bytes - wire::bytes_at_heap_end(heaps) - own_heap_used) return std::nullopt;
+  if (!Block::has_own_room(pages)) return std::nullopt;
   return channel.mailbox->own_heap + std::exchange(own_heap_used, own_heap_used + pages);
 }
 
@@ -54,6 +53,11 @@ std::optional<std::uint64_t> take_shared(std::uint64_t pages) {
   if (const auto first = channel.page->left_room.take(pages / page_bytes()))
     return channel.page->heaps.shared_start + *first * page_bytes();
   return channel.page->take_shared(pages);
+}
+
+void punch(std::uint64_t offset, std::size_t bytes) {
+  fallocate(channel.arena, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+            static_cast<off_t>(bytes));
 }
 
 std::uint64_t shared_heap_bytes() {
@@ -126,6 +130,11 @@ bool Block::has_freed_room(std::int64_t bytes) {
       given_back, [&](const auto& room) { return room.first - room.second >= whole_pages(bytes); });
 }
 
+bool Block::has_own_room(std::size_t bytes) {
+  const wire::Heaps& heaps = channel.page->heaps;
+  return bytes <= heaps.own_bytes - wire::bytes_at_heap_end(heaps) - own_heap_used;
+}
+
 std::optional<std::uint64_t> Block::find(const void* address, std::int64_t bytes) {
   const auto* start = static_cast<const std::byte*>(address);
   const auto after = blocks.upper_bound(start);
@@ -176,8 +185,17 @@ Block::~Block() {
   // A forked child frees only its copy.
   if (blocks.erase(mapping.data()) == 0 || getpid() != process_ || left_to_others_) return;
   channel.mailbox->own_bytes -= counted_;
-  fallocate(channel.arena, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(*offset_),
-            static_cast<off_t>(mapping.size()));
+  punch(*offset_, mapping.size());
+}
+
+void Block::drop(std::byte* start, std::size_t bytes) const {
+  if (offset_ && getpid() == process_) return punch(*offset_ + (start - data()), bytes);
+  madvise(start, bytes, MADV_DONTNEED);
+}
+
+void Block::restore(const std::byte* start, std::size_t bytes) const {
+  if (offset_ && !commit(channel.arena, *offset_ + (start - data()), bytes))
+    throw no_memory(static_cast<std::int64_t>(bytes));
 }
 
 void Block::forbid(std::int64_t start, std::int64_t bytes) const {

@@ -32,6 +32,8 @@ class Block {
   static void leave_freed_room();
   // Whether this rank could reserve so much of what it has given back.
   static bool has_freed_room(std::int64_t bytes);
+  // Whether this rank could still have so much of its own inside the arena.
+  static bool has_own_room(std::size_t bytes);
   // The arena offset of [address, address + bytes), if one of this process's Blocks holds it.
   static std::optional<std::uint64_t> find(const void* address, std::int64_t bytes);
 
@@ -46,6 +48,11 @@ class Block {
   std::byte* data() const { return mapping_.data(); }
   std::int64_t size() const { return static_cast<std::int64_t>(mapping_.size()); }
   std::uint64_t offset() const { return offset_.value(); }
+
+  // For whole pages of a block of this rank's. The first gives them back to the system. The second
+  // must come before they are used again, and throws MPI_ERR_NO_MEM.
+  void drop(std::byte* start, std::size_t bytes) const;
+  void restore(const std::byte* start, std::size_t bytes) const;
 
   // For a block of several ranks. The first makes whole pages fault, and throws MPI_ERR_NO_MEM.
   void forbid(std::int64_t start, std::int64_t bytes) const;
