@@ -10,7 +10,7 @@
 #include <cstdint>
 #include <cstring>
 
-#include "data/wide_copy.hpp"
+#include "data/widest_vectors.hpp"
 
 namespace tidelock {
 namespace {
@@ -204,21 +204,6 @@ struct BitWriter {
     }
   }
   return end - next < 8;
-}
-
-#if defined(__x86_64__)
-template <class Work>
-[[gnu::target("avx2,bmi2,lzcnt")]] auto with_avx2(Work work) {
-  return work();
-}
-#endif
-
-template <class Work>
-auto with_widest_vectors(Work work) {
-#if defined(__x86_64__)
-  if (kWidestMove != 0) return with_avx2(work);
-#endif
-  return work();
 }
 
 }  // namespace

@@ -42,6 +42,8 @@ enum class Kind : std::uint32_t {
   kEnd,
   kRelayed,
   kSqueezedOperation,  // stands for a kOperation, on a link
+  kSeriesOperation,    // likewise: see link/series.hpp
+  kSeriesEnd,
   kCheckpointStore,
   kMirrorNote,
   kVouch,

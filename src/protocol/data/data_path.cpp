@@ -19,6 +19,11 @@ DataPath::DataPath(const Directory& directory, MachineId self, std::size_t links
       context_.control.from_engine(from.id.peer, record);
     });
   }
+  handlers_.for_engine.add(SeriesEnd::kKind,
+                           [](Turn&, SharedLink& from, const wire::Record& record) {
+                             if (const auto end = record.as<SeriesEnd>())
+                               from.received.forget(*end);
+                           });
   handlers_.for_engine.add(
       wire::Kind::kAmendment, [this](Turn& turn, SharedLink& from, const wire::Record& record) {
         ranks_.leave(turn);
@@ -97,6 +102,10 @@ void DataPath::tick_link(Turn& turn, SharedLink& shared) {
   if (!shared.link) return;
   Link& link = *shared.link;
   link.tick(turn.now);
+  for (const SeriesEnd& end : shared.sent.take_ended(turn.now.running)) {
+    wire::put(shared.start_record(wire::header_for<SeriesEnd>(0, 0), turn.now), end);
+    shared.mark(turn);
+  }
   shared.route.batch_under_way = false;  // in case no answer comes
   backlogs_.measure(shared);
   const bool overdue = link.out.release_overdue(turn.now.running - timing::kDatagramOverdue) ||

@@ -11,9 +11,12 @@ namespace {
 constexpr unsigned kRecordsPerLook = 64;  // at the clock
 
 // Nonsense becomes an empty record, which a target drops like any that it cannot read.
-void restore(wire::Record& record, Buffer& plain) {
+void restore(wire::Record& record, ReceivedSeries& series, Buffer& plain) {
   point("operation_restored");
-  if (!unsqueeze(record.body, wire::kMaxBodyBytes, plain)) plain.clear();
+  const bool is_sound = record.header.kind == wire::Kind::kSeriesOperation
+                            ? series.decode(record.body, plain)
+                            : unsqueeze(record.body, wire::kMaxBodyBytes, plain);
+  if (!is_sound) plain.clear();
   record.header.kind = wire::Kind::kOperation;
   record.header.body_bytes = static_cast<std::uint32_t>(plain.size());
   record.body = plain.view();
@@ -118,7 +121,9 @@ Bytes LinkInput::apply(Turn& turn, SharedLink& shared, Bytes records, Server::Ar
     if (++taken % kRecordsPerLook == 0 && context_.clock.now().real >= until) return records;
     const wire::Header& header = record.header;
     if (shared.is_ignored) break;
-    if (header.kind == wire::Kind::kSqueezedOperation) restore(record, turn.recoded);
+    if (header.kind == wire::Kind::kSqueezedOperation ||
+        header.kind == wire::Kind::kSeriesOperation)
+      restore(record, shared.received, turn.recoded);
     if (const auto* handle = handlers_.for_engine.find(header.kind)) {
       (*handle)(turn, shared, record);
       continue;

@@ -31,7 +31,7 @@ void transmit(SharedLink& shared, const Turn& turn, const EndLog& ends, Relays& 
   shared.is_pressed = false;
   if (!shared.link) return;
   if (Relays::keeps_batch_back(shared, now)) return;
-  shared.link->set_behind(turn.is_behind);
+  shared.link->set_load(turn.is_behind, shared.received.is_full());
   shared.link->flush(now, ends.is_up_to_date(shared));
   relays.reroute(shared, now);
   if (!shared.route.relay) {

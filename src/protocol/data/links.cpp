@@ -69,7 +69,7 @@ SharedLink* Links::make(LinkId id) {
   if (find(id) == nullptr && !is_parted(context_.state(id.peer)) && !context_.expelled) {
     links_.push_back(
         std::make_unique<SharedLink>(id, peer.link_generation, context_.lease_clock, peers_.size(),
-                                     context_.transport.datagram_terms(id.link_index)));
+                                     context_.transport.datagram_terms(id.link_index), budgets_));
     slot(id) = open_.emplace_back(links_.back().get());
     if (peer.opened++ == 0) linked_.push_back(id.peer);
   }
@@ -122,6 +122,8 @@ void Links::close(MachineId machine) {
     const std::lock_guard input(shared->input_mutex);
     const std::lock_guard lock(shared->mutex);
     shared->link.reset();
+    shared->sent.clear();
+    shared->received.clear();
   }
   const std::lock_guard lock(mutex_);
   std::erase_if(open_, [&](const SharedLink* shared) { return is_meant(shared->id.peer); });

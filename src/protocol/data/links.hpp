@@ -115,6 +115,7 @@ class Links {
   Table<std::atomic<SharedLink*>> table_;
   Table<std::atomic<std::uint32_t>> ticks_since_use_;  // by machine
   std::vector<MachineId> in_tick_;
+  SeriesBudgets budgets_{context_.directory.machine(context_.self).planned_slots()};
 
   Mutex mutex_;
   Table<Peer> peers_;

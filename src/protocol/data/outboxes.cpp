@@ -19,17 +19,29 @@ bool is_for_rank(Kind kind) {
          kind == Kind::kCanvass || kind == Kind::kCanvassAnswer;
 }
 
-wire::Record squeezed(wire::Record record, Squeezer& squeezer, Buffer& code) {
+// The record as it is to cross an open link.
+wire::Record recoded(wire::Record record, SharedLink& shared, Turn& turn) {
   const std::size_t bytes = record.body.size();
-  if (record.header.kind != Kind::kOperation || !squeezer.should_try(bytes)) return record;
-  if (squeeze(record.body, code)) {
-    record.header.kind = Kind::kSqueezedOperation;
+  Squeezer& squeezer = shared.link->squeezer;
+  if (record.header.kind == Kind::kSync) shared.sent.note_sync(record.header);
+  if (record.header.kind != Kind::kOperation || bytes < SentSeries::kLeastBytes ||
+      !squeezer.is_path_slow()) {
+    return record;
+  }
+  Buffer& code = turn.recoded;
+  const auto coded_as = [&](Kind kind) {
+    record.header.kind = kind;
     record.header.body_bytes = static_cast<std::uint32_t>(code.size());
     record.body = code.view();
-  } else {
-    point("operation_left_plain");
-  }
-  squeezer.note_try(bytes, record.body.size());
+    return record;
+  };
+  if (shared.sent.encode(record, squeezer, !shared.link->peer_is_full(), turn.now.running, code))
+    return coded_as(Kind::kSeriesOperation);
+  if (!squeezer.should_try(bytes)) return record;
+  const bool shrinks = squeeze(record.body, code);
+  squeezer.note_try(bytes, shrinks ? code.size() : bytes);
+  if (shrinks) return coded_as(Kind::kSqueezedOperation);
+  point("operation_left_plain");
   return record;
 }
 
@@ -101,7 +113,7 @@ wire::Record Outboxes::send_share(Turn& turn, SharedLink& shared, LocalRank& sen
   do {
     record.header.source = sender.rank;
     if (shared.link) {
-      const wire::Record coded = squeezed(record, shared.link->squeezer, turn.recoded);
+      const wire::Record coded = recoded(record, shared, turn);
       std::ranges::copy(coded.body, links_.append_to(shared, coded.header, turn.now));
     }
     sent += wire::record_bytes(record.header.body_bytes);

@@ -6,6 +6,7 @@
 #include "base/fifo.hpp"
 #include "protocol/data/turn.hpp"
 #include "protocol/link/link.hpp"
+#include "protocol/link/series.hpp"
 #include "wire/queue.hpp"
 
 namespace tidelock::protocol::data {
@@ -24,8 +25,11 @@ struct Route {
 
 struct SharedLink {
   SharedLink(LinkId its_id, std::uint32_t link_generation, LeaseClock& clock, std::size_t machines,
-             DatagramTerms terms)
-      : id(its_id), link(std::make_unique<Link>(link_generation, clock, machines, terms)) {}
+             DatagramTerms terms, SeriesBudgets& budgets)
+      : id(its_id),
+        received(budgets.received),
+        link(std::make_unique<Link>(link_generation, clock, machines, terms)),
+        sent(budgets.sent) {}
 
   // The turn will send what the link has ready. It must hold `mutex`.
   void mark(Turn& turn) {
@@ -45,9 +49,11 @@ struct SharedLink {
   Mutex input_mutex;  // also keeps what link->in holds in place
   std::uint64_t deliveries = 0;
   bool is_ignored = false;  // since an amendment that was refused
+  ReceivedSeries received;
 
   alignas(wire::kCacheLine) Mutex mutex;
-  std::unique_ptr<Link> link;                   // null once it is closed
+  std::unique_ptr<Link> link;  // null once it is closed
+  SentSeries sent;
   std::uint32_t reclaimed_link_generation = 0;  // the epochs of earlier ones have been reclaimed
   std::size_t log_sent = 0;                     // a position in the log of ends
   boost::container::flat_set<Rank> to_retry;    // whose servers wait for its next frame

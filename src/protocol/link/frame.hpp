@@ -9,6 +9,10 @@ struct FrameHeader {
   // Bits of `ends`.
   static constexpr std::uint8_t kHasEnd = 1;      // some record of the frame is an End
   static constexpr std::uint8_t kLacksNoEnd = 2;  // the link has carried all that the sender knows
+  // Bits of `load`.
+  static constexpr std::uint8_t kBehind =
+      1;  // the sender has work queued, so bulk may come in bursts
+  static constexpr std::uint8_t kFull = 2;  // it has no room for another series
 
   std::uint32_t payload_bytes = 0;
   std::uint32_t link_generation = 0;  // how often the sender has given up on the receiver
@@ -22,7 +26,7 @@ struct FrameHeader {
   std::uint8_t hears_datagrams = 0;  // some of the receiver's have reached the sender lately
   std::uint16_t datagram_port = 0;   // where the sender takes them, if anywhere
   std::uint8_t ends = 0;
-  std::uint8_t behind = 0;    // the sender has work queued, so bulk may come in bursts
+  std::uint8_t load = 0;
   std::uint64_t arrived = 0;  // the last of the receiver's frames that the sender has taken in
 };
 static_assert(sizeof(FrameHeader) == 56);

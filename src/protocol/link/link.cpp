@@ -41,7 +41,7 @@ void Link::seal(Now now, std::uint8_t ends) {
                      .probe = asks,
                      .crowded = crowded_,
                      .ends = ends,
-                     .behind = behind_,
+                     .load = load_,
                      .arrived = in.taken()};
   bypass.describe(header, now.running);
   out.seal(header, now.running);
@@ -104,7 +104,7 @@ void Link::read(const FrameHeader& header, Now now) {
   out.note_arrived(header.arrived);
   bypass.read(header);
   peer_crowded_ = header.crowded != 0;
-  peer_behind_ = header.behind != 0;
+  peer_load_ = header.load;
   peer_link_generation_ = std::max(peer_link_generation_, header.link_generation);
   if (Time(header.stamp) > peer_stamp_) {
     peer_stamp_ = Time(header.stamp);

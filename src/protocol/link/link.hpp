@@ -120,10 +120,13 @@ class Link {
   bool peer_is_crowded(Now now) const {
     return peer_crowded_ && now.real - peer_stamp_at_.real < timing::kCrowdMemory;
   }
-  // Whether ranks queue for the core of the worker that sends. Its frames say so.
-  void set_behind(bool is_behind) { behind_ = is_behind; }
+  // What its frames say of the sender: see FrameHeader.
+  void set_load(bool is_behind, bool is_full) {
+    load_ = (is_behind ? FrameHeader::kBehind : 0) | (is_full ? FrameHeader::kFull : 0);
+  }
+  bool peer_is_full() const { return (peer_load_ & FrameHeader::kFull) != 0; }
   bool peer_is_behind(Now now, Time within) const {
-    return peer_behind_ && now.real - peer_stamp_at_.real < within;
+    return (peer_load_ & FrameHeader::kBehind) != 0 && now.real - peer_stamp_at_.real < within;
   }
   // The age of the newest frame that has come.
   Time transit(Now now) const { return clock_.read(now) - peer_stamp_; }
@@ -162,8 +165,8 @@ class Link {
   bool withholding_ = false;
   bool crowded_ = false;
   bool peer_crowded_ = false;
-  bool behind_ = false;
-  bool peer_behind_ = false;
+  std::uint8_t load_ = 0;
+  std::uint8_t peer_load_ = 0;
   bool behind_full_path_ = false;
   Time behind_full_path_at_ = kLongAgo;
 

@@ -34,10 +34,14 @@ class Squeezer {
     samples_ = std::min(samples_ + 1, kLeastSamples);
   }
 
-  bool should_try(std::size_t bytes) {
-    if (bytes < kLeastBytes) return false;
+  // Whether any code could pay. Ask when there is something to compress.
+  bool is_path_slow() {
     wants_rate_ = true;
-    if (earlier_rate_ == 0 || !pays(1, 1)) return false;
+    return earlier_rate_ != 0 && pays(1, 1);
+  }
+  // For an operation that belongs to no series.
+  bool should_try(std::size_t bytes) {
+    if (bytes < kLeastBytes || !is_path_slow()) return false;
     if (pause_ == 0) return true;
     pause_ -= std::min(pause_, bytes);
     return false;
@@ -49,13 +53,12 @@ class Squeezer {
     if (tried_ < kTrialBytes) return;
     if (!pays(std::exchange(tried_, 0), std::exchange(saved_, 0))) pause_ = kPauseBytes;
   }
-
- private:
   bool pays(std::size_t plain, std::size_t saved) const {
     return static_cast<double>(saved) * kCodingRate >
            static_cast<double>(plain) * static_cast<double>(std::max(rate_, earlier_rate_));
   }
 
+ private:
   std::uint64_t rate_ = 0;
   std::uint64_t earlier_rate_ = 0;
   Time remembered_from_ = -kRateMemory;
