@@ -56,7 +56,9 @@ CASE(an_unmatched_send_is_cancelled) {
       auto data = pattern(form.bytes, me);
       MPI_Request request;
       const auto post = [&] {
-        CHECK_MPI(MPI_Irecv(data.data(), form.bytes, MPI_BYTE, 0, 0, world, &request));
+        // A long receive would be matched between calls.
+        const int bytes = receiver == kHasPosted ? std::min(form.bytes, 100'000) : form.bytes;
+        CHECK_MPI(MPI_Irecv(data.data(), bytes, MPI_BYTE, 0, 0, world, &request));
       };
       if (receiver == kHasPosted) alone(1, post);
       alone(0, [&] {

@@ -34,7 +34,11 @@ class Exchange {
   // What it waits for besides input, if anything.
   port::Condition* condition() const { return awaits_shared_buffer_ ? shared_buffer_ : nullptr; }
 
-  // For the routine.
+  bool needs_program() const { return needs_program_; }
+
+  // For the routine. The first is for one that runs the program's code, or does more than move and
+  // combine data. It comes before any wait.
+  void keep_to_calls() { needs_program_ = true; }
   const Comm& comm() const { return comm_; }
   std::uint64_t sequence() const { return sequence_; }
   const MachineGroups& machine_groups() const { return comm_.collectives->machine_groups; }
@@ -108,6 +112,7 @@ class Exchange {
   std::optional<Error> error_;
   bool doomed_ = false;  // `error_` is more than a wrong size
   bool awaits_sends_ = true;
+  bool needs_program_ = false;
   std::coroutine_handle<> resume_at_;
   Routine routine_;
   // After the routine, so that they end before the buffers that it owns.

@@ -51,6 +51,8 @@ class CollectiveRequest final : public Request, message::Task {
   }
 
  private:
+  bool suits_deputy() const override { return !exchange_.needs_program(); }
+
   void advance() override {
     // A user's operator may call MPI, or let another thread in, and so come back here.
     if (std::exchange(advancing_, true)) return;

@@ -24,6 +24,7 @@
 #include "mpi/message/freed_receives.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/shelter.hpp"
+#include "mpi/port/deputy.hpp"
 #include "mpi/port/own_end.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/python.hpp"
@@ -94,10 +95,9 @@ double seconds(int (*read_clock)(clockid_t, timespec*)) {
   return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
 }
 
-// The thread that held the library's lock is not in the child.
 void note_fork() {
   if (phase == Phase::kRunning) phase = Phase::kForked;
-  port::Entry::threaded = false;
+  port::Entry::note_fork();
 }
 
 // Follows mpiexec's --initial-errhandler.
@@ -204,6 +204,7 @@ void Finalize() {
   if (is_connected) leave_callers();
   port::record_own_end();
   port::note_left();
+  port::deputy::dismiss();
   phase = Phase::kFinalized;
   if (unwritten) end_job(1, formatted("the last save is not on disk: {}", unwritten->what()));
 }

@@ -11,6 +11,7 @@
 #include "mpi/core/errhandler.hpp"
 #include "mpi/message/hidden_comms.hpp"
 #include "mpi/message/shelter.hpp"
+#include "mpi/port/deputy.hpp"
 #include "mpi/port/python.hpp"
 #include "mpi/port/reserve.hpp"
 
@@ -40,6 +41,7 @@ HandlerCall raise_on(const char* function, const Handle& owner, const std::excep
   }
   Error error = as_error(cause);
   error.in(function);
+  port::deputy::dismiss();
   if (phase == Phase::kRunning && port::python::is_running()) let_go_of_buffers();
   if (error.win() != MPI_WIN_NULL) return raise(error.win(), error);
   if (error.file() != MPI_FILE_NULL) return raise(file::owner_of(error.file()), error);

@@ -133,6 +133,7 @@ class JointRequest final : public Request {
     access_->begin_nonblocking();
     exchange_ = collective::start(
         *owner.comm, [shelter = shelter_, access = access_](collective::Exchange& exchange) {
+          exchange.keep_to_calls();
           return access->run(exchange);
         });
   }

@@ -12,6 +12,7 @@
 #include "mpi/message/interlude.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
+#include "mpi/port/deputy.hpp"
 #include "mpi/port/revoked.hpp"
 #include "protocol/spares/host.hpp"
 
@@ -32,7 +33,7 @@ void advance_all(TaskList& list) {
     Task& task = list.front();
     list.pop_front();
     list.push_back(task);
-    task.advance();
+    if (!port::deputy::is_this_thread || task.suits_deputy()) task.advance();
   }
 }
 
@@ -60,6 +61,7 @@ class Dispatcher final : public port::Listener {
     if (port::failed(source)) return;
     Bytes peek = payload;
     const auto kind = take_frame<FrameKind>(peek);
+    if (port::deputy::is_this_thread && !is_of_transfer(kind)) throw port::NoRoom();
     if (inquiries::begun) inquiries::on_frame(source, kind);
     switch (kind) {
       case FrameKind::kEager: {
@@ -161,6 +163,7 @@ class Dispatcher final : public port::Listener {
   }
 
   void on_batch_end() override {
+    if (port::deputy::is_this_thread) return advance_all(calling_tasks);
     advance_all(tasks);
     if (calling_tasks.empty()) return;
     port::Entry::threaded ? port::await_safe_point() : on_safe_point();

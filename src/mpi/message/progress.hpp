@@ -53,6 +53,8 @@ class Task : public boost::intrusive::list_base_hook<
   // Called after each batch of input or news, between schedule() and unschedule() or destruction.
   // It may send and receive, and end any task, but must not wait or throw.
   virtual void advance() = 0;
+  // Whether it only moves and combines data, and may do so between the program's calls.
+  virtual bool suits_deputy() const { return false; }
 
   void schedule();
   // For one that may use a port::Callout. It is also advanced twice a second while a call waits.

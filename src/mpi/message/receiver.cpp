@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "mpi/message/sender.hpp"
+#include "mpi/port/channel.hpp"
 #include "mpi/port/latest_contexts.hpp"
 #include "mpi/port/reserve.hpp"
 #include "mpi/port/withdrawals.hpp"
@@ -252,6 +253,7 @@ void Receiver::accept(Receive& receive, const Notice& notice) {
       port::wake_threads();
     } else {
       send_frame(notice.route.peer, answer);
+      if (rest > 0) port::hurry();  // a deputy reads no early copies
     }
   }
   if (receive.expected_ == 0) return finish(receive);
@@ -286,7 +288,9 @@ void Receiver::repay(Rank peer, FrameKind kind, std::int64_t bytes) {
   Debt& debt = debts_[peer];
   std::int64_t& owed = kind == FrameKind::kEagerCredit ? debt.eager : debt.stream;
   owed += bytes;
-  if (owed >= kCreditLump) send_frame(peer, StreamFrame{kind, 0, std::exchange(owed, 0)});
+  if (owed < kCreditLump) return;
+  send_frame(peer, StreamFrame{kind, 0, std::exchange(owed, 0)});
+  if (kind == FrameKind::kStreamCredit) port::hurry();
 }
 
 }  // namespace tidelock::mpi::message

@@ -122,6 +122,7 @@ void Sender::hand_over(Send& send, Send& heir) {
   heir.id_ = std::exchange(send.id_, 0);
   heir.swap_nodes(send);
   heir.unpaid_.swap_nodes(send.unpaid_);
+  heir.among_long.swap_nodes(send.among_long);
   offers_.at(heir.id_) = &heir;
 }
 

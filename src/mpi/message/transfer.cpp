@@ -11,11 +11,33 @@
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
 #include "mpi/message/shelter.hpp"
+#include "mpi/port/deputy.hpp"
 #include "mpi/port/python.hpp"
 #include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
+
+auto& long_transfers = *new boost::intrusive::list<
+    Transfer,
+    boost::intrusive::member_hook<Transfer, decltype(Transfer::among_long), &Transfer::among_long>,
+    boost::intrusive::constant_time_size<false>>;
+
+bool any_long_transfer() {
+  while (!long_transfers.empty() && long_transfers.front().done()) long_transfers.pop_front();
+  return !long_transfers.empty();
+}
+
+// A shorter message leaves at once, but a collective has further steps, of which one on this
+// machine may be followed by one between machines. Neighbours copy from each other unaided.
+bool needs_deputy(const Route& route, std::int64_t bytes) {
+  const bool is_collective = route.envelope.channel == Channel::kCollective;
+  if (bytes <= (is_collective ? kMaxPayload : kMaxEarly)) return false;
+  if (!is_collective && route.peer != kAnyPeer) return !port::is_neighbour(route.peer);
+  return !port::is_neighbour(port::world_start()) ||
+         !port::is_neighbour(port::world_start() + port::world_size() - 1) ||
+         (route.peer != kAnyPeer && !port::is_neighbour(route.peer));
+}
 
 Error no_shelter() { return {MPI_ERR_NO_MEM, "no memory to keep the message after an error"}; }
 
@@ -76,6 +98,11 @@ void Transfer::prepare(const Route& route, std::int64_t count, const Datatype& t
   route_ = route;
   type_ = type.share();
   std::construct_at(&cursor_, type, count);
+  among_long.unlink();
+  if (needs_deputy(route, cursor_.remaining())) [[unlikely]] {
+    long_transfers.push_back(*this);
+    port::deputy::hire(any_long_transfer);
+  }
 }
 
 void Transfer::open_shelter(void* buffer) {

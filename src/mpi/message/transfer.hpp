@@ -53,6 +53,10 @@ class Transfer : public Request {
   void abort(Error error);
   void do_without(Rank finalized_peer) override;
 
+  // Linked if it is long enough to need the deputy, and perhaps for a while after it is done.
+  boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
+      among_long;
+
  protected:
   virtual void withdraw() = 0;
   void prepare(const Route& route, std::int64_t count, const Datatype& type);

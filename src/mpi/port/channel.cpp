@@ -11,6 +11,7 @@
 #include "base/local_socket.hpp"
 #include "base/pid_namespace.hpp"
 #include "mpi/port/account.hpp"
+#include "mpi/port/deputy.hpp"
 #include "mpi/port/early_copies.hpp"
 #include "mpi/port/local_rings.hpp"
 #include "mpi/port/new_ranks.hpp"
@@ -144,7 +145,7 @@ Rank my_rank() { return channel.rank; }
 std::string machine_name() { return channel.page->name.data(); }
 
 void call_engine() {
-  channel.mailbox->life_sign.renew();
+  if (!deputy::is_this_thread) channel.mailbox->life_sign.renew();
   channel.hurried = channel.outbox.position();
   channel.mailbox->urgent.store(++channel.calls, std::memory_order_release);
   channel.worker->call(channel.bell);

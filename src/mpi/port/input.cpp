@@ -1,7 +1,9 @@
 // Reads the inbox, and waits for it.
 #include <new>
 
+#include "base/point.hpp"
 #include "mpi/port/canvass.hpp"
+#include "mpi/port/deputy.hpp"
 #include "mpi/port/early_copies.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/local_rings.hpp"
@@ -21,6 +23,7 @@ using wire::Kind;
 using wire::Mailbox;
 
 constexpr Time kLongestSleep = 500ms;
+constexpr Time kLongestSleepOfDeputy = 20ms;
 // A neighbour that did not see this rank announce its sleep has a store on its way, which takes a
 // few hundred nanoseconds. One that took longer than this would be noticed only after the sleep.
 // Crowded neighbours wait for their stores.
@@ -32,7 +35,8 @@ constexpr int kQuickLooks = 1000;
 std::atomic<std::uint64_t> events = 0;
 std::atomic<std::uint64_t> woke_worker_at = 0;  // a count of calls
 bool handling = false;
-bool starved = false;  // the last batch ended at a message for which there was no memory
+bool starved = false;            // the last batch ended at a message for which there was no memory
+bool is_batch_end_owed = false;  // to the tasks that the deputy has passed over
 bool all_finalized = false;
 std::uint64_t dones_awaited = 0;
 std::uint64_t dones_received = 0;
@@ -81,6 +85,7 @@ void dispatch(const wire::Record& record) {
 }
 
 void end_batch() {
+  is_batch_end_owed = deputy::is_this_thread;
   spread_news();
   do {
     if (listeners.messages != nullptr) listeners.messages->on_batch_end();
@@ -151,17 +156,32 @@ void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullpt
   futex_wait(asleep, expected, kLongestSleep);
 }
 
+// The deputy never polls, since the program needs the core.
+template <class Ready>
+void sleep_until(std::uint32_t reason, Ready ready) {
+  const std::uint32_t expected = channel.mailbox->asleep.fetch_or(reason) | reason;
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  // Only neighbours leave out the fence, and a short sleep bounds what that can cost.
+  if (!ready()) futex_wait(channel.mailbox->asleep, expected, kLongestSleepOfDeputy);
+}
+
+void ask_for_backlog() {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (channel.mailbox->backlog.load(std::memory_order_relaxed) != 0) call_engine();
+}
+
 void deliver_all() {
   starved = false;
   try {
     local_rings::deliver(*listeners.messages);
     while (!channel.inbox.empty()) {
       const wire::Record record = channel.inbox.front();
+      if (deputy::is_this_thread && !wire::is_message(record.header.kind)) throw NoRoom();
       dispatch(record);
       channel.inbox.pop(record);
       channel.inbox.release();
     }
-    if (early_copies::are_possible()) early_copies::deliver();
+    if (early_copies::are_possible() && !deputy::is_this_thread) early_copies::deliver();
   } catch (const NoRoom&) {
     starved = true;
   }
@@ -172,14 +192,11 @@ bool handle_input() try {
   if (handling) return false;
   const bool has_copy = early_copies::are_possible() && early_copies::any_unread();
   const bool from_engine = channel.inbox.refresh();
-  if (!local_rings::any_unread() && !from_engine && !has_copy) return false;
+  if (!local_rings::any_unread() && !from_engine && !has_copy && !is_batch_end_owed) return false;
   handling = true;
   if (Entry::threaded) events.fetch_add(1);
   deliver_all();
-  if (from_engine) {
-    std::atomic_thread_fence(std::memory_order_seq_cst);
-    if (channel.mailbox->backlog.load(std::memory_order_relaxed) != 0) call_engine();
-  }
+  if (from_engine) ask_for_backlog();
   end_batch();
   return true;
 } catch (const std::exception& cause) {
@@ -238,10 +255,28 @@ bool poll() {
   return pass_safe_point() || found_input;
 }
 
+bool take_transfers() try {
+  if (!channel.inbox.refresh() && !local_rings::any_unread()) return true;
+  point("deputy_takes_input");
+  handling = true;
+  deliver_all();
+  ask_for_backlog();
+  end_batch();
+  return !std::exchange(starved, false);
+} catch (const std::exception& cause) {
+  die_of(cause);
+}
+
+void await_transfers(std::uint64_t read) {
+  sleep_until(Mailbox::kForInput, [&] {
+    return channel.mailbox->inbox.published.load() != read || local_rings::any_unread();
+  });
+}
+
 bool is_handling_input() { return handling; }
 
 void poll_engine() {
-  if (!handling && channel.inbox.refresh()) poll();
+  if (!handling && (channel.inbox.refresh() || is_batch_end_owed)) poll();
 }
 
 void news_made_here() {
@@ -284,6 +319,7 @@ void wake_threads() {
 }
 
 void wait_for_engine(const std::function<bool()>& is_done) {
+  while (deputy::is_this_thread && !is_done()) sleep_until(Mailbox::kForSpace, std::cref(is_done));
   for (; !is_done(); serve_delegations()) {
     rest_until(Mailbox::kForSpace,
                [&] { return is_done() || channel.mailbox->delegations.need_owner(); });

@@ -27,6 +27,11 @@ inline std::atomic<bool> has_taken_delegations = false;
 // Spreads news that this rank made itself: now, or at the end of the batch that is being handled.
 void news_made_here();
 
+// For the deputy. The first returns false if it has met input that it must leave. The second has no
+// lock, and returns once there may be some beyond that place in the inbox.
+bool take_transfers();
+void await_transfers(std::uint64_t read);
+
 // Nothing can wait for input while a listener is being told of some.
 bool is_handling_input();
 

@@ -2,6 +2,7 @@
 // Everything here is called with the library lock held.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <string>
@@ -52,6 +53,7 @@ void see_messages_off();
 
 // What on_message() throws if it cannot keep the message, and has changed nothing. The message
 // stays unread. A wait or a polite poll that can then take no input at all throws std::bad_alloc.
+// The deputy gets it for any message that it must leave to the program's next call.
 struct NoRoom {};
 
 class Listener {
@@ -130,24 +132,39 @@ void note_window_handler_set();  // the same for a window, or an MPIX_Win_ call
 void note_communication();       // the program is past the point at which handlers are usually set
 void note_failure_noticed();     // the program got an MPIX_ error or called an MPIX_ function
 
-// The library lock. Does nothing until enable_threads(), and nests.
+// Surrounds a call, and nests. It holds the library lock after enable_threads(). While
+// there is work for the deputy, it keeps that out too.
 void enable_threads();
 class Entry {
  public:
   Entry() {
-    if (threaded) enter();
+    if (depth++ == 0 && are_counted.load(std::memory_order_relaxed)) enter();
   }
   ~Entry() {
-    if (threaded) leave();
+    if (depth == 1 && is_counted) leave();
+    --depth;
   }
   Entry(const Entry&) = delete;
   Entry& operator=(const Entry&) = delete;
 
+  // From this thread's present call on.
+  static void count_calls();
+  // The threads that may have held the lock are not in the child.
+  static void note_fork() { are_counted = is_counted = threaded = false; }
+
   static inline bool threaded = false;
+  [[gnu::tls_model("initial-exec")]] static inline thread_local int depth = 0;
 
  private:
+  friend void enable_threads();
+  friend class Absence;
+  friend class BetweenCalls;
+
   static void enter();
   static void leave();
+
+  static inline std::atomic<bool> are_counted = false;
+  [[gnu::tls_model("initial-exec")]] static inline thread_local bool is_counted = false;
 };
 
 }  // namespace tidelock::mpi::port

@@ -8,6 +8,7 @@
 
 #include "base/clock.hpp"
 #include "base/mutex.hpp"
+#include "mpi/port/deputy.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/python.hpp"
@@ -16,7 +17,8 @@ namespace tidelock::mpi::port {
 namespace {
 
 std::mutex library;
-[[gnu::tls_model("initial-exec")]] thread_local int depth = 0;
+std::atomic<int> blocked_at_lock = 0;
+int calls_under_way = 0;  // that are counted
 std::atomic<bool> is_closed = false;
 [[gnu::tls_model("initial-exec")]] thread_local bool has_closed = false;
 
@@ -29,7 +31,9 @@ void take_lock() {
     if (library.try_lock()) return;
     for (const Time end = read_clock() + kBetweenTries; read_clock() < end;) relax_core();
   }
+  ++blocked_at_lock;
   library.lock();
+  --blocked_at_lock;
 }
 
 void lock_library() {
@@ -42,41 +46,66 @@ void lock_library() {
 
 }  // namespace
 
-void enable_threads() { Entry::threaded = true; }
+void enable_threads() { Entry::are_counted = Entry::threaded = true; }
 
 void shut_out_other_threads() {
   is_closed = has_closed = true;
-  if (Entry::threaded && std::exchange(depth, 0) > 0) library.unlock();
+  if (Entry::threaded && std::exchange(Entry::depth, 0) > 0) library.unlock();
 }
 
 bool has_other_threads() {
   // The folder has two links, and one for each thread.
   struct stat tasks {};
-  return Entry::threaded && (stat("/proc/self/task", &tasks) != 0 || tasks.st_nlink != 3);
+  return Entry::threaded &&
+         (stat("/proc/self/task", &tasks) != 0 || tasks.st_nlink != (deputy::has_thread ? 4 : 3));
 }
 
 void Entry::enter() {
-  if (depth++ == 0) lock_library();
+  lock_library();
+  ++calls_under_way;
+  is_counted = true;
+  if (!threaded) library.unlock();
+}
+
+void Entry::count_calls() {
+  if (threaded || is_counted || depth == 0) return;
+  enter();
+  are_counted = true;
 }
 
 void await_safe_point() { awaits_safe_point = true; }
 
 void Entry::leave() {
-  if (depth == 1 && awaits_safe_point && listeners.messages != nullptr) {
+  if (!threaded) {
+    lock_library();
+  } else if (awaits_safe_point && listeners.messages != nullptr) {
     listeners.messages->on_safe_point();
     awaits_safe_point = false;
   }
-  if (--depth == 0) library.unlock();
+  is_counted = false;
+  if (--calls_under_way == 0 && !deputy::take_over() && !threaded) are_counted = false;
+  library.unlock();
 }
 
-Absence::Absence() : depth_(Entry::threaded ? std::exchange(depth, 0) : 0) {
+BetweenCalls::BetweenCalls() : has_lock_(blocked_at_lock == 0 && library.try_lock()) {}
+
+BetweenCalls::operator bool() const {
+  return has_lock_ && calls_under_way == 0 && Entry::are_counted;
+}
+
+void BetweenCalls::end() {
+  if (std::exchange(has_lock_, false)) library.unlock();
+}
+
+Absence::Absence() : depth_(Entry::threaded ? std::exchange(Entry::depth, 0) : 0) {
   if (depth_ > 0) library.unlock();
 }
 
 Absence::~Absence() {
   if (depth_ == 0) return;
   lock_library();
-  depth = depth_;
+  Entry::depth = depth_;
+  Entry::is_counted = Entry::threaded;  // a call within this one has cleared it
 }
 
 // The code's own calls must not end at a safe point on behalf of the call that runs it.

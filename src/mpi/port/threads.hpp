@@ -15,6 +15,22 @@ class Absence {
   int depth_ = 0;
 };
 
+// The deputy's turn. It is true if it has the lock, and no thread is in a call or can begin one.
+class BetweenCalls {
+ public:
+  BetweenCalls();
+  ~BetweenCalls() { end(); }
+  BetweenCalls(const BetweenCalls&) = delete;
+  BetweenCalls& operator=(const BetweenCalls&) = delete;
+
+  explicit operator bool() const;
+  bool has_lock() const { return has_lock_; }
+  void end();
+
+ private:
+  bool has_lock_;
+};
+
 // Surrounds every call of the program's own code, which may wait for a thread that calls MPI.
 // Afterwards this thread's next wait() returns at once, since others may have done what it awaits.
 class Callout {

@@ -14,7 +14,8 @@ struct Combiner {
   Combiner(MPI_Op op, MPI_Datatype type)
       : reduction(op, datatype_of(type)), item_bytes(datatype_of(type).size) {}
 
-  Fold fold(const Exchange& exchange) const {
+  Fold fold(Exchange& exchange) const {
+    if (reduction.joiner() == nullptr) exchange.keep_to_calls();
     const auto combine = [this](MutableBytes inout, Bytes in) {
       reduction.apply(inout.data(), in.data(), static_cast<std::int64_t>(in.size() / item_bytes));
     };

@@ -1,0 +1,85 @@
+#include "mpi/port/deputy.hpp"
+
+#include <pthread.h>
+
+#include <cfenv>
+#include <csignal>
+#include <thread>
+
+#include "mpi/port/listeners.hpp"
+#include "mpi/port/python.hpp"
+#include "mpi/port/threads.hpp"
+
+namespace tidelock::mpi::port::deputy {
+namespace {
+
+// It looks for itself whether the program has left, so a call that is followed by a wait at once
+// pays for no waking.
+Time nap() { return channel.page->pacing.crowded ? 10ms : 1ms; }
+constexpr int kNapsBeforeEnd = 100;
+
+bool (*has_work)() = nullptr;
+bool is_blocked = false;  // by input that is for the program's next call
+std::fenv_t programs_arithmetic;
+
+bool may_work() { return has_work != nullptr && !is_blocked && has_work(); }
+
+// Returns false if there is nothing that it may do.
+bool work(BetweenCalls& turn) {
+  if (!turn || !may_work()) return false;
+  std::fesetenv(&programs_arithmetic);
+  is_blocked = !take_transfers();
+  if (!may_work()) return true;
+  const std::uint64_t read = channel.inbox.position();
+  turn.end();
+  await_transfers(read);
+  return true;
+}
+
+void* run(void* /*unused*/) {
+  is_this_thread = true;
+  pthread_setname_np(pthread_self(), "tidelock-deputy");
+  for (int naps = 0;; std::this_thread::sleep_for(nap())) {
+    for (bool worked = true; worked; naps = worked ? 0 : naps + 1) {
+      BetweenCalls turn;
+      worked = work(turn);
+      if (worked || naps < kNapsBeforeEnd || !turn.has_lock()) continue;
+      has_thread = false;
+      return nullptr;
+    }
+  }
+}
+
+// Without one, transfers go on in the program's calls. Its signals are for the program's threads.
+void start_thread() {
+  sigset_t blocked;
+  sigset_t before;
+  sigfillset(&blocked);
+  for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGSYS, SIGTRAP}) sigdelset(&blocked, signal);
+  pthread_sigmask(SIG_BLOCK, &blocked, &before);
+  pthread_t thread{};
+  has_thread = pthread_create(&thread, nullptr, run, nullptr) == 0;
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  has_thread ? void(pthread_detach(thread)) : void(has_work = nullptr);
+}
+
+}  // namespace
+
+// An interpreter frees buffers at times of which the library hears only later.
+void hire(bool (*is_needed)()) {
+  if (is_this_thread || python::is_running()) return;
+  Entry::count_calls();
+  has_work = is_needed;
+  std::fegetenv(&programs_arithmetic);
+}
+
+void dismiss() { has_work = nullptr; }
+
+bool take_over() {
+  is_blocked = false;
+  if (!may_work()) return false;
+  if (!has_thread) start_thread();
+  return true;
+}
+
+}  // namespace tidelock::mpi::port::deputy

@@ -1,0 +1,39 @@
+"""Long transfers go on between MPI calls, and end as ever when a fault strikes meanwhile."""
+
+import signal
+
+import pytest
+
+from harness.cases import everyone, passed
+from harness.faults import Job
+
+PROGRAM = "messaging/deputy"
+
+
+@pytest.mark.parametrize("threads", [0, 1])
+def test_transfers_go_on_between_calls(mpi, tmp_path, threads):
+    result = mpi.run(PROGRAM, "all", f"threads={threads}", ranks=3, machines=3, cwd=tmp_path)
+    assert passed(result) == everyone(3)
+
+
+@pytest.mark.parametrize("held", [0, 1], ids=["sender", "receiver"])
+@pytest.mark.parametrize("fault", ["own_death", "peers_machine", "revocation", "pause"])
+def test_a_fault_in_mid_stream(mpi, points, tmp_path, fault, held):
+    deputy = points.hold("deputy_takes_input", skip=2)
+    job = Job(mpi, PROGRAM, f"fault={fault}", f"held={held}", ranks=3, machines=3, cwd=tmp_path)
+    process = deputy.wait()
+    dead = {"own_death": [held], "peers_machine": [1 - held]}.get(fault, [])
+    if fault == "own_death":
+        job.signal(signal.SIGKILL, [process])
+    elif fault == "peers_machine":
+        job.strike("crash", 1 - held)
+    elif fault == "revocation":
+        (tmp_path / "revoke").touch()
+        job.await_lines("has returned", [1 - held])
+    else:
+        job.signal(signal.SIGSTOP, [process])
+    deputy.release()
+    if fault == "pause":
+        job.signal(signal.SIGCONT, [process])
+    (tmp_path / "struck").touch()
+    assert passed(job.processes[0].wait()) == everyone(3, but=dead)
