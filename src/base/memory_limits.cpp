@@ -18,12 +18,14 @@ rlim_t limit_on(int resource) {
   return limit.rlim_cur;
 }
 
-// The first number in a file, or 0.
-std::uint64_t number_in(const char* path) {
-  std::array<char, 32> text{};
+// The first number in a file, or a later one. Else 0.
+std::uint64_t number_in(const char* path, int skipped = 0) {
+  std::array<char, 96> text{};
   const Fd file(open(path, O_RDONLY | O_CLOEXEC));
   if (read(file.get(), text.data(), text.size() - 1) <= 0) return 0;
-  return std::strtoull(text.data(), nullptr, 10);
+  char* rest = text.data();
+  while (skipped-- > 0) std::strtoull(rest, &rest, 10);
+  return std::strtoull(rest, nullptr, 10);
 }
 
 bool overcommit_is_strict() {
@@ -37,6 +39,11 @@ bool has_addresses_to_spare(std::uint64_t bytes) {
   const rlim_t limit = limit_on(RLIMIT_AS);
   return limit == RLIM_INFINITY ||
          number_in("/proc/thread-self/statm") * page_bytes() + bytes <= limit / 2;
+}
+
+std::uint64_t private_bytes() {
+  const std::uint64_t resident = number_in("/proc/thread-self/statm", 1);
+  return (resident - std::min(resident, number_in("/proc/thread-self/statm", 2))) * page_bytes();
 }
 
 bool commit(int file, std::uint64_t offset, std::uint64_t bytes) {

@@ -23,4 +23,7 @@ bool commit(int file, std::uint64_t offset, std::uint64_t bytes);
 // Names those in force, to end a message: " (under ulimit -v 2000000)". Empty if there are none.
 std::string memory_limits();
 
+// Those of this process that it shares with no other, or 0 if /proc does not say.
+std::uint64_t private_bytes();
+
 }  // namespace tidelock

@@ -80,6 +80,8 @@ struct CheckpointOffer {
   std::int64_t bytes = 0;
   std::int64_t pause_ns = 0;   // of its last save, or 0
   std::uint64_t machines = 0;  // of its communicator
+  std::int64_t resident = 0;   // all of its own memory, for kReserve
+  std::int64_t drag_ns = 0;    // by how much else its last save held its steps back
 };
 
 inline constexpr std::uint32_t kNoTeam = UINT32_MAX;

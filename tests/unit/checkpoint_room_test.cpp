@@ -185,10 +185,10 @@ TEST(CheckpointRoom, IsLeftForRanksThatTheMachineCouldRun) {
   const std::int64_t used = 70;
   Room room([&](std::int64_t bytes) { return used + bytes <= 130; }, [&] { return used; });
   room.idle_slots = 4;
-  EXPECT_TRUE(room.claim({}, 20, 10));
-  EXPECT_FALSE(room.claim({}, 21, 10));
+  EXPECT_TRUE(room.claim({}, 20, {10}));
+  EXPECT_FALSE(room.claim({}, 21, {10}));
   room.idle_slots = 5;
-  EXPECT_TRUE(room.claim({}, 60, 10));
+  EXPECT_TRUE(room.claim({}, 60, {10}));
 }
 
 TEST(CheckpointRoom, AnOfferThatGaveWayIsSoonTriedAgain) {

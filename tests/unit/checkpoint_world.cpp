@@ -65,7 +65,9 @@ Room& CheckpointWorld::room(MachineId machine) {
     return bytes <= limits_[machine] - used_[machine];
   };
   const auto in_use = [=, this] { return used_[machine]; };
-  return rooms_.try_emplace(machine, has_room, in_use, least_claimed).first->second;
+  Room& found = rooms_.try_emplace(machine, has_room, in_use, least_claimed).first->second;
+  found.slots = keeps_room_for_captures ? ranks_each_ : 0;
+  return found;
 }
 
 Block CheckpointWorld::allocate(MachineId machine, std::size_t bytes) {
@@ -114,6 +116,25 @@ ModelCall& CheckpointWorld::call(Task task, const std::vector<Rank>& ranks,
     added.members.push_back({ranks[i], std::make_shared<ModelWindow>(std::move(contents.at(i)))});
   }
   return added;
+}
+
+bool CheckpointWorld::make_room(const std::vector<Rank>& ranks, std::vector<Contents> contents) {
+  const auto members = static_cast<std::uint32_t>(ranks.size());
+  bool all_go_on = true;
+  for (std::uint32_t i = 0; i < members; ++i) {
+    if (!is_alive(ranks[i])) continue;
+    const auto window = std::make_shared<ModelWindow>(std::move(contents.at(i)));
+    window->lent = true;
+    all_go_on &= nodes_[ranks[i]].store.make_room({.member = i,
+                                                   .members = members,
+                                                   .name = name,
+                                                   .offer = {.machines = members / ranks_each_}},
+                                                  {window, std::ssize(window->bytes)});
+  }
+  for (const Rank rank : ranks) {
+    if (!all_go_on) nodes_[rank].store.end_call(0);
+  }
+  return all_go_on;
 }
 
 // Some paths, and some stores' news, lag far behind the rest.

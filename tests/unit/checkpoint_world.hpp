@@ -56,6 +56,8 @@ class CheckpointWorld {
   // A drop or a sync has one rank, and no contents that matter.
   ModelCall& call(Task task, const std::vector<Rank>& ranks, std::vector<Contents> contents,
                   std::int64_t step = 0);
+  // As ranks do before an offered save. Returns whether each that lives would go on to it.
+  bool make_room(const std::vector<Rank>& ranks, std::vector<Contents> contents);
   // Returns false if nothing can happen.
   bool step();
   // Returns how many steps there were.
@@ -115,6 +117,7 @@ class CheckpointWorld {
   // At some step once the stores allow it.
   bool writes_off_failures = std::getenv("TEST_WRITING_OFF") != nullptr;
   std::int64_t least_claimed = kLargestSegment;  // before the first call: see Room
+  bool keeps_room_for_captures = false;
   std::int64_t records = 0;
   std::int64_t bytes_between_machines = 0;
   std::set<MachineId> receivers;  // of records

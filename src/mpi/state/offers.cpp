@@ -4,11 +4,13 @@
 #include <set>
 
 #include "base/clock.hpp"
+#include "base/memory_limits.hpp"
 #include "mpi/checkpoint/claims.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/port/account.hpp"
 #include "mpi/port/unhurried.hpp"
+#include "mpi/state/drag.hpp"
 #include "mpi/state/state_call.hpp"
 #include "mpi/state/stopping.hpp"
 
@@ -60,6 +62,8 @@ struct Series {
   Time met_at{};
   Time saved_at{};
   bool is_claimed = false;  // as offered
+  bool is_put_off = false;  // its save, at the last meeting
+  Drag drag;
 };
 
 // Every member has the same, but for the times.
@@ -68,6 +72,7 @@ struct Offers {
   std::uint64_t machines = 0;
   std::list<Series> series;         // the last to have met is first
   Time pause{};                     // of the last save
+  Time drag{};                      // likewise
   std::optional<OfferedSave> save;  // kept until every member has its result
 };
 
@@ -132,17 +137,25 @@ Series& bring_to_front(Offers& offers, const Name& name, Time now) {
   return all.front();
 }
 
-// Returns false if some machine needs its memory for another group's save.
-bool save_in_turn(Comm& comm, Offers& offers, const wire::CheckpointOffer& offer,
-                  const Vote& vote) {
+// Returns false if some machine needs its memory for another group's save. Unless this one is
+// wanted at once, it is also put off while room is being made for its captures.
+bool save_in_turn(Comm& comm, Offers& offers, wire::CheckpointOffer offer, const Vote& vote) {
   const port::Spending spending(port::Use::kSaving);
   const Time began = read_clock();
+  offer.resident = static_cast<std::int64_t>(private_bytes());
+  std::optional<Segment> segment;
+  std::optional<Error> ignored;  // the save meets it too, and tells all
+  if (!vote.is_asked && vote.interval > 0s) attempt(ignored, [&] { segment.emplace(); });
   CheckpointCall turn({.call = fresh_contexts(1),
                        .task = Task::kReserve,
                        .window = comm.context,
+                       .member = static_cast<std::uint32_t>(comm.rank()),
+                       .members = static_cast<std::uint32_t>(comm.size()),
                        .name = vote.name,
+                       .arrays = segment ? describe(segment->runs) : wire::CheckpointArrays{},
                        .offer = offer});
   const bool has_turn = turn.await(nullptr).outcome == Outcome::kDone;
+  segment.reset();
   if (!collective::allreduce_value(comm, has_turn, std::logical_and())) return false;
   StateCall save(comm,
                  {.task = Task::kSave, .step = vote.step, .in_background = 1, .offer = offer});
@@ -161,7 +174,10 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
   Offers& offers = offers_on(comm);
   Series& series = bring_to_front(offers, checkpoint::checked_name(name), now);
   series.left = 1;  // so that an error comes again
-  const wire::CheckpointOffer offer{protected_bytes(), offers.pause.count(), offers.machines};
+  const wire::CheckpointOffer offer{.bytes = protected_bytes(),
+                                    .pause_ns = offers.pause.count(),
+                                    .machines = offers.machines,
+                                    .drag_ns = offers.drag.count()};
   std::optional<port::Unhurried> unhurried(std::in_place);
   const Time advice(
       CheckpointCall(
@@ -179,12 +195,16 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
   unhurried.reset();
   if (!vote.unanimous) throw Error(MPI_ERR_ARG, "the ranks offered different names or steps");
   if (!vote.is_saving) offers.save.reset();
+  offers.drag =
+      series.drag.note(vote.since_meeting, series.stride, vote.is_saving || series.is_put_off)
+          .value_or(offers.drag);
   if (!series.is_claimed) checkpoint::claim(comm, series.name, true);
   series.is_claimed = true;
 
   const Time period = vote.interval < 0s ? kMeetEvery : std::min(kMeetEvery, vote.interval);
   const bool is_due = vote.is_asked || vote.since_save + period / 2 >= vote.interval;
-  if (is_due && !vote.is_saving && save_in_turn(comm, offers, offer, vote)) series.saved_at = now;
+  series.is_put_off = is_due && !vote.is_saving && !save_in_turn(comm, offers, offer, vote);
+  if (is_due && !vote.is_saving && !series.is_put_off) series.saved_at = now;
   const double growth =
       std::chrono::duration<double>(period) / std::max<Time>(vote.since_meeting, 1ns);
   const auto stride = static_cast<double>(series.stride) * std::min<double>(growth, kMostGrowth);

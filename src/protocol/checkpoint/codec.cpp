@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "data/squeeze.hpp"
+#include "data/trim.hpp"
 #include "protocol/checkpoint/changes.hpp"
 #include "protocol/disk/checksum.hpp"
 
@@ -47,11 +48,22 @@ bool compress(Code code, Bytes plain, Buffer& coded, Effort& allowance) {
   return !coded.empty();
 }
 
+bool decompress(Code code, Bytes coded, std::size_t length, Buffer& plain) {
+  if (code == Code::kSqueezed) return unsqueeze(coded, length, plain) && plain.size() == length;
+  if (code == Code::kTrimmed) return untrim(coded, length, plain);
+  plain.resize(length);
+  return std::cmp_equal(
+      LZ4_decompress_safe(reinterpret_cast<const char*>(coded.data()),
+                          reinterpret_cast<char*>(plain.data()), static_cast<int>(coded.size()),
+                          static_cast<int>(length)),
+      length);
+}
+
 }  // namespace
 
 bool Coded::suits(std::size_t length) const {
   if (!is_compressed()) return bytes.size() == (code == Code::kZeros ? 0 : length);
-  return code <= Code::kLz4 && length >= kShortest && bytes.size() > sizeof(Trailer) &&
+  return code <= Code::kTrimmed && length >= kShortest && bytes.size() > sizeof(Trailer) &&
          bytes.size() <= length;
 }
 
@@ -59,15 +71,7 @@ const std::byte* Coded::decode(std::size_t length, Buffer& spare, Effort& allowa
   if (!is_compressed()) return code == Code::kZeros ? zeros() : bytes.data();
   allowance -= static_cast<Effort>(length / 3);
   const Bytes body = bytes.first(bytes.size() - sizeof(Trailer));
-  spare.resize(length);
-  const bool is_sound =
-      code == Code::kSqueezed
-          ? unsqueeze(body, length, spare) && spare.size() == length
-          : std::cmp_equal(
-                LZ4_decompress_safe(reinterpret_cast<const char*>(body.data()),
-                                    reinterpret_cast<char*>(spare.data()),
-                                    static_cast<int>(body.size()), static_cast<int>(length)),
-                length);
+  const bool is_sound = decompress(code, body, length, spare);
   return is_sound && disk::checksum(spare.view()) == trailer_of(bytes).checksum ? spare.data()
                                                                                 : nullptr;
 }
@@ -86,12 +90,13 @@ Coded Encoder::encode(Bytes plain, Effort& allowance) {
   thread_local Buffer best;
   thread_local Buffer other;
   if (std::memcmp(plain.data(), zeros(), plain.size()) == 0) return {};
-  if (plain.size() < kShortest || (left_-- > 0 && code_ == Code::kPlain))
-    return {Code::kPlain, plain};
+  if (plain.size() < kShortest) return {Code::kPlain, plain};
+  const bool stays_plain = left_-- > 0 && code_ == Code::kPlain;
+  if (stays_plain && !is_frugal_) return {Code::kPlain, plain};
   steady.resize(plain.size());
   std::ranges::copy(plain, steady.data());
   plain = steady.view();
-  if (left_ < 0 || !compress(code_, plain, best, allowance)) {
+  if (!stays_plain && (left_ < 0 || !compress(code_, plain, best, allowance))) {
     Code winner =
         compress(Code::kSqueezed, plain, best, allowance) ? Code::kSqueezed : Code::kPlain;
     if (compress(Code::kLz4, plain, other, allowance) &&
@@ -102,10 +107,16 @@ Coded Encoder::encode(Bytes plain, Effort& allowance) {
     streak_ = std::exchange(code_, winner) == winner ? std::min(2 * streak_, kLongestStreak) : 1;
     left_ = streak_ - 1;
   }
-  if (code_ == Code::kPlain) return {code_, plain};
+  Code code = code_;
+  if (code == Code::kPlain) {
+    if (!is_frugal_ || !trim(plain, best) || best.size() + sizeof(Trailer) >= plain.size())
+      return {code, plain};
+    allowance -= std::ssize(plain) / 4;
+    code = Code::kTrimmed;
+  }
   const Trailer trailer{disk::checksum(plain), samples_of(plain)};
   std::memcpy(best.extend(sizeof trailer), &trailer, sizeof trailer);
-  return {code_, best.view()};
+  return {code, best.view()};
 }
 
 }  // namespace tidelock::protocol::checkpoint

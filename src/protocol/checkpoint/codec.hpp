@@ -7,7 +7,7 @@
 
 namespace tidelock::protocol::checkpoint {
 
-enum class Code : std::uint8_t { kZeros, kPlain, kSqueezed, kLz4 };
+enum class Code : std::uint8_t { kZeros, kPlain, kSqueezed, kLz4, kTrimmed };
 
 struct Coded {
   Code code = Code::kZeros;
@@ -26,10 +26,16 @@ struct Coded {
 // codes only now and then.
 class Encoder {
  public:
+  Encoder() = default;
+  // A frugal one also takes the time to save about an eighth, where no code saves a fifth.
+  explicit Encoder(bool is_frugal) : is_frugal_(is_frugal) {}
+
+  bool is_frugal() const { return is_frugal_; }
   // `plain` may change meanwhile. The result lasts until this thread's next call.
   Coded encode(Bytes plain, Effort& allowance);
 
  private:
+  bool is_frugal_ = false;
   Code code_ = Code::kPlain;
   int streak_ = 1;  // pieces from one comparison to the next
   int left_ = 0;

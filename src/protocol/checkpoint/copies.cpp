@@ -66,12 +66,16 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   slot.was_sure = order.verb == Verb::kSettle || (order.next.edition != 0 && slot.is_sure());
   slot.is_doubted = slot.is_saved = false;
   slot.is_first = order.verb == Verb::kBegin;
+  if (slot.is_first || order.is_awaited != 0) slot.home = home_for(order.size);
+  if (slot.is_first) slot.rank_bytes = rank_bytes_;
   await_on_disk(slot, order.unwritten);
   const std::int64_t had = std::max(slot.settled_size(), slot.draft ? slot.draft->size() : 0);
   const bool was_filling = slot.draft && !slot.complete;
   if (slot.has_whole_draft() && slot.draft->claim) slot.hold = slot.draft->claim;
   keep_only(slot, order.keep);
-  slot.to_free += 2 * (had - slot.settled_size());  // its saves have left as much again
+  // Its saves have left as much again. But a tight machine will soon have other copies instead.
+  if (order.is_listed == 0 || slot.rank_bytes == 0 || !post_.host.room().is_tight(had))
+    slot.to_free += 2 * (had - slot.settled_size());
   if (was_filling) end_unwanted_inflows();
   if (order.verb == Verb::kSettle) return settling_.push_back(duty);
   if (order.changes_only != 0 &&
@@ -158,7 +162,8 @@ void Copies::keep_only(Slot& slot, Serial copy) {
 }
 
 void Copies::start_draft(Slot& slot, const Order& order) {
-  slot.draft.emplace(order.size, order.changes_only != 0 ? &slot.image : nullptr);
+  slot.draft.emplace(order.size, order.changes_only != 0 ? &slot.image : nullptr,
+                     post_.host.room().is_tight(order.size));
   slot.drafted = order.serial;
   slot.complete = false;
 }

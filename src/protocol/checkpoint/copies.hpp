@@ -23,6 +23,10 @@ class Copies {
   void receive(StoreId from, const Name& name, const Last& last);
   void receive(StoreId from, const Name& name, const Written& written);
   void receive(StoreId from, const Name& name, const Result& result);
+  void receive(StoreId from, const Name& name, const Cleared& cleared);
+  bool make_room(const wire::CheckpointCall& turn, const Window& window);
+  void end_turn() { turn_ = {}; }
+  void rank_ended();
   void capture(const wire::CheckpointCall& call, std::int64_t size);
   void machines_changed();
   bool holds_any() const;
@@ -55,6 +59,8 @@ class Copies {
     SaveId unwritten;             // counted in Disk::awaited
     std::shared_ptr<Claim> hold;  // shows rivals that the old copy is about to be freed
     std::int64_t to_free = 0;     // bytes of spare blocks that its saves will not use again
+    std::shared_ptr<void> home;   // if it is a large first copy: see Room
+    std::int64_t rank_bytes = 0;  // as in Piece
 
     bool passes_on() const { return shortage != Shortage::kNone; }
     bool has_whole_draft() const { return draft && complete; }
@@ -94,6 +100,14 @@ class Copies {
     Name name;
     Image base;
     std::optional<Draft> draft;
+    std::shared_ptr<void> home;
+  };
+
+  // The memory for a capture, until the whole group has its own.
+  struct Turn {
+    Name name;
+    std::shared_ptr<Claim> claim;
+    std::shared_ptr<void> home;
   };
 
   // copies.cpp
@@ -109,6 +123,8 @@ class Copies {
   void answer(const Duty& duty, Outcome outcome, bool source_failed = false);
 
   // captures.cpp
+  std::shared_ptr<void> home_for(std::int64_t size);
+  void prepare(Capture& capture, std::uint32_t segment, std::int64_t size);
   Outcome capture_piece(Capture& capture, Effort& allowance);
   void capture_pieces(Effort& allowance);
 
@@ -125,7 +141,8 @@ class Copies {
   bool may_send(const Outflow& outflow) const;
   std::byte* send_note(Outflow& outflow, Piece note, std::size_t bytes);
   void give_up_turn(Outflow& outflow);
-  bool claim_for(const Name& name, Draft& draft, Memory& window, Effort& allowance);
+  bool claim_for(const Name& name, Draft& draft, Memory& window, Effort& allowance,
+                 const Heed& heed = {});
   void begin_outflow(Outflow& outflow, Slot& slot, Memory* window, Effort& allowance);
   Outcome pass_on(Outflow& outflow, const Slot& slot, Memory& window, const Run& piece,
                   Effort& allowance);
@@ -148,6 +165,10 @@ class Copies {
   std::map<Key, Slot> slots_;
   std::set<Key> unclaimed_;  // reported to a new registrar, which answers once it has a whole list
   std::list<Capture> captures_;
+  Turn turn_;
+  std::map<Name, bool> cramped_;  // whether each has been cleared
+  std::weak_ptr<void> home_;
+  std::int64_t rank_bytes_ = 0;
   std::list<Duty> inflows_;
   std::list<Outflow> outflows_;
   std::list<Duty> settling_;  // answered once merged, and once what must be freed is

@@ -12,13 +12,14 @@ struct Loaded {
   int file_error = 0;
 };
 
-void load(Disk& disk, BlockPool* pool, const disk::Location& location, Loaded& loaded) try {
+void load(Disk& disk, BlockPool* pool, const disk::Location& location, bool is_frugal,
+          Loaded& loaded) try {
   disk::SegmentReader reader(disk.files, location);
   const Allocate from_disk = std::bind_front(&Disk::allocate, &disk);
   const Allocate allocate = [&](std::size_t bytes) {
     return pool == nullptr ? from_disk(bytes) : pool->take(bytes, from_disk);
   };
-  Draft draft(static_cast<std::int64_t>(location.size), nullptr);
+  Draft draft(static_cast<std::int64_t>(location.size), nullptr, is_frugal);
   std::int64_t start = 0;
   Effort unmetered = 0;
   reader.for_each_extent([&](Bytes extent) {
@@ -80,10 +81,11 @@ void Copies::start_write(const Duty& duty, Bytes tail) {
 void Copies::start_load(const Duty& duty, Bytes tail) {
   const auto location = wire::take<disk::Location>(tail);
   if (!location || post_.disk == nullptr) return answer(duty, Outcome::kFault);
-  post_.disk->run(post_.host, [this, duty, &disk = *post_.disk, pool = post_.host.pool(),
+  const bool is_frugal = post_.host.room().is_tight(duty.order.size);
+  post_.disk->run(post_.host, [this, duty, is_frugal, &disk = *post_.disk, pool = post_.host.pool(),
                                location = *location] {
     const auto loaded = std::make_shared<Loaded>();
-    load(disk, pool.get(), location, *loaded);
+    load(disk, pool.get(), location, is_frugal, *loaded);
     return [this, duty, loaded] {
       Slot* slot = find(duty.name, duty.order.segment);
       const bool wanted = slot != nullptr && slot->drafted == duty.order.serial;

@@ -86,8 +86,10 @@ const std::byte* patched(const Coded& piece, std::size_t length, const Changes& 
   return spare.data();
 }
 
-Draft::Draft(std::int64_t size, const Image* base)
-    : base_(base), fresh_{size, std::vector<Entry>((size + kPieceBytes - 1) / kPieceBytes)} {
+Draft::Draft(std::int64_t size, const Image* base, bool is_frugal)
+    : base_(base),
+      fresh_{size, std::vector<Entry>((size + kPieceBytes - 1) / kPieceBytes)},
+      encoder_(is_frugal) {
   invariant(base == nullptr || base->size == size, "a draft has the size of its base");
 }
 
@@ -166,7 +168,7 @@ Outcome Draft::log(const Changes& changes, const Allocate& allocate, Effort& all
 }
 
 Draft Draft::fresh_start() const {
-  Draft other(size(), base_);
+  Draft other(size(), base_, is_frugal());
   other.may_log_ = may_log_;
   return other;
 }

@@ -49,7 +49,7 @@ struct Image {
 class Draft {
  public:
   // `base` is null to start from zeros. Otherwise it must stay as it is until merge().
-  Draft(std::int64_t size, const Image* base);
+  Draft(std::int64_t size, const Image* base, bool is_frugal = false);
   // One that is finished already.
   explicit Draft(Image whole) : base_(nullptr), fresh_(std::move(whole)), reached_(size()) {}
 
@@ -69,6 +69,7 @@ class Draft {
   const Changes* logged(std::int64_t offset) const;
   bool is_dense(std::int64_t offset) const { return fresh_.entry(offset).is_dense; }
 
+  bool is_frugal() const { return encoder_.is_frugal(); }
   // One that would take the same pieces in the same way.
   Draft fresh_start() const;
   // The bytes that its pieces and its log take.

@@ -351,9 +351,8 @@ std::optional<StoreId> Layout::partner(const Name& name, StoreId first, std::uin
   return is_fittest(first, opposite) ? opposite : draw_partner(name, first, draw);
 }
 
-std::optional<StoreId> Layout::draw_partner(const Name& name, StoreId first, std::uint64_t draw,
-                                            const std::set<MachineId>& passed_over) const {
-  const std::uint64_t value = hash_of(name);
+std::vector<MachineId> Layout::fittest_for(StoreId first,
+                                           const std::set<MachineId>& passed_over) const {
   std::vector<MachineId> fittest;
   int best = kUsable;
   for (const MachineId machine : ring().machines) {
@@ -363,6 +362,26 @@ std::optional<StoreId> Layout::draw_partner(const Name& name, StoreId first, std
     if (its >= best) fittest.push_back(machine);
     best = std::max(best, its);
   }
+  return fittest;
+}
+
+std::optional<StoreId> Layout::partner_in_step(const Name& name, StoreId first, StoreId from,
+                                               std::size_t span,
+                                               const std::set<MachineId>& passed_over) const {
+  const std::vector<MachineId> fittest = fittest_for(first, passed_over);
+  if (fittest.empty()) return std::nullopt;
+  const std::size_t start = (machines_[from.machine].host + (hash_of(name) >> 32)) % hosts_;
+  const MachineId machine = std::ranges::min(fittest, {}, [&](MachineId id) {
+    const std::size_t ahead = (machines_[id].host + hosts_ - start) % hosts_;
+    return std::pair(ahead % span, ahead);
+  });
+  return StoreId{machine, static_cast<SlotId>(number_of(from.slot) % planned_on(machine))};
+}
+
+std::optional<StoreId> Layout::draw_partner(const Name& name, StoreId first, std::uint64_t draw,
+                                            const std::set<MachineId>& passed_over) const {
+  const std::uint64_t value = hash_of(name);
+  const std::vector<MachineId> fittest = fittest_for(first, passed_over);
   if (fittest.empty()) return std::nullopt;
   draw += value >> 32;
   const MachineId machine = fittest[draw % fittest.size()];

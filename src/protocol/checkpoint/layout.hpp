@@ -125,6 +125,11 @@ class Layout {
   // Consecutive draws are spread evenly.
   std::optional<StoreId> draw_partner(const Name& name, StoreId first, std::uint64_t draw,
                                       const std::set<MachineId>& passed_over = {}) const;
+  // The next of the fittest, in an order that starts from the place of `from`. Members on `span`
+  // neighbouring machines thus try neighbours too, and hold up few other groups between them.
+  std::optional<StoreId> partner_in_step(const Name& name, StoreId first, StoreId from,
+                                         std::size_t span,
+                                         const std::set<MachineId>& passed_over) const;
 
  private:
   using SeatId = MachineId;  // they are the same until a machine returns
@@ -165,6 +170,7 @@ class Layout {
   bool may_have_lost_list(const Name& name, bool ever) const;
   StoreId store_for(const Name& name, MachineId machine) const;
   const Ring& ring() const;
+  std::vector<MachineId> fittest_for(StoreId first, const std::set<MachineId>& passed_over) const;
   int separation(MachineId one, MachineId other) const;
 
   const Directory& directory_;

@@ -47,6 +47,8 @@ enum class Topic : std::uint32_t {
   kNotice,
   kNoticed,
   kNoticeHeld,
+  kCramped,
+  kCleared,
 };
 
 // Names the registrar of a name, and rises whenever that changes: see Line.
@@ -163,7 +165,9 @@ struct Order {
   Listing listing;                 // of `keep`
   Listing next;                    // of the save that this is part of, if any. It names no `other`
   Stretch stretch = Stretch::everything();  // of the segment
-  std::uint64_t is_awaited = 0;             // a copy, by the restore of the rank at this store
+  std::uint32_t is_awaited = 0;             // a copy, by the restore of the rank at this store
+  std::uint16_t is_listed = 0;              // the name has a checkpoint
+  std::uint16_t is_modest = 0;              // a copy, which leaves room for that machine's captures
 
   bool is_for_window() const { return verb == Verb::kFetch || verb == Verb::kCompare; }
 };
@@ -180,6 +184,19 @@ struct Answer {
   std::int32_t file_error = 0;      // the code of a FileError
   Shortage shortage{};              // of the store that answers
   Shortage source_shortage{};       // as in Last
+};
+
+// From a member whose next capture would not fit, again at each offer until it is answered.
+struct Cramped {
+  static constexpr Topic kTopic = Topic::kCramped;
+  std::uint32_t segment = 0;
+  std::uint32_t machines = 0;  // of its group
+};
+
+// The segment's copy has left that machine, or will not.
+struct Cleared {
+  static constexpr Topic kTopic = Topic::kCleared;
+  std::uint64_t unused = 0;
 };
 
 // Tells a new registrar of a copy, which it may not know of and would then never free.
@@ -317,6 +334,7 @@ struct Piece {
   std::int64_t offset = 0;
   std::uint64_t checksum = 0;  // of what follows, if that is compressed
   std::int64_t to_come = 0;    // in the first of a large segment: the least that the copy will take
+  std::int64_t rank_bytes = 0;  // with that: the memory of the segment's rank, if it is known
   std::int64_t sent_at = 0;
 };
 

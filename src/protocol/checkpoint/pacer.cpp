@@ -4,6 +4,8 @@
 #include <cmath>
 
 #include "base/scramble.hpp"
+#include "protocol/checkpoint/line.hpp"
+#include "protocol/checkpoint/room.hpp"
 
 namespace tidelock::protocol::checkpoint {
 namespace {
@@ -29,6 +31,19 @@ constexpr Time kNever = 1000h;
 // The cost of a first save is guessed.
 constexpr Seconds kPerSave = 2ms;
 constexpr double kBytesPerSecond = 500e6;
+constexpr double kLargeBytesPerSecond = 60e6;  // for the rest of a large state
+
+// Most of a large state's cost is in its transfers, which slow the group down and their receivers
+// about as much. A small one's are too brief to show among the steps.
+Seconds cost_of(const wire::CheckpointOffer& offer, Time work) {
+  const bool is_large = offer.bytes >= kLargeSegment;
+  if (offer.pause_ns > 0)
+    return Time(offer.pause_ns) +
+           std::max(Seconds(work), Seconds(Time(offer.drag_ns)) * (is_large ? 2 : 0));
+  const auto first = static_cast<double>(std::clamp<std::int64_t>(offer.bytes, 0, kLargeSegment));
+  const double rest = is_large ? static_cast<double>(offer.bytes) - first : 0;
+  return kPerSave + Seconds(first / kBytesPerSecond + rest / kLargeBytesPerSecond);
+}
 
 }  // namespace
 
@@ -91,7 +106,8 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
   Saver& saver = savers_[rank];
   saver.bytes = std::clamp<std::int64_t>(offer.bytes, 0, INT64_MAX >> 16);
   if (!std::exchange(saver.offers, true) && is_over_) ask(saver);
-  if (note_meeting(saver, name, now).is_asked) return std::nullopt;
+  const Series& series = note_meeting(saver, name, now);
+  if (series.is_asked) return std::nullopt;
   if (is_over_) return kNever;
   if (saver.ways_given > 0 && fixed_ != 0s) return 1s;
   if (fixed_ >= 0s) return fixed_;
@@ -104,12 +120,10 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
   const Seconds between_losses =
       1 / std::max(strikes / (age + kHeadStart).count(), exposure / (age + kCalmBefore).count()) *
       1s;
-  const Seconds cost =
-      offer.pause_ns > 0
-          ? Seconds(Time(offer.pause_ns) + saver.last_work)
-          : kPerSave + Seconds(static_cast<double>(std::max<std::int64_t>(offer.bytes, 0)) /
-                               kBytesPerSecond);
-  const Seconds best(std::sqrt(2 * cost.count() * between_losses.count()));
+  Seconds best(std::sqrt(2 * cost_of(offer, saver.last_work).count() * between_losses.count()));
+  // Groups that began together would all want memory for their drafts at once, ever after.
+  if (offer.bytes >= kLargeSegment && !series.has_saved)
+    best *= 0.5 + static_cast<double>(scramble(hash_of(name)) % 1000) / 1000;
   return std::chrono::duration_cast<Time>(std::clamp(best, kShortest, kLongest));
 }
 
@@ -176,6 +190,7 @@ void Pacer::save_ended(Rank rank, bool is_done, const wire::CheckpointName& name
       series != saver.series.end() && std::exchange(series->is_answering, false);
   if (!is_done) return;
   saver.last_work = saver.work;
+  if (series != saver.series.end()) series->has_saved = true;
   if (has_answered) saver.is_asked = series->is_asked = false;
 }
 

@@ -79,6 +79,7 @@ class Pacer {
     bool has_lapsed = false;  // nobody waits for it, unless it meets again
     bool is_asked = false;
     bool has_met = false;
+    bool has_saved = false;
     bool is_answering = false;  // its save began after it was asked
 
     bool is_owed() const { return is_asked && !has_lapsed; }

@@ -144,6 +144,7 @@ void Registrar::receive(StoreId from, const Answer& answer) {
       note_saved_copy(from, given.mapped(), answer)) {
     return;
   }
+  if (is_clearing() && answer.outcome == Outcome::kNoMemory) return note_refused_move(from, answer);
   if (answer.outcome != Outcome::kDone) return note_failure(from, given.mapped(), answer);
   sure_.erase(given.key());
   if (answer.segment >= list_.segments.size()) return;

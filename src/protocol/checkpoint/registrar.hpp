@@ -6,8 +6,8 @@
 //
 // registrar.cpp follows calls, failures and successors. rounds.cpp drops and copies again.
 // saves.cpp saves. restores.cpp restores and reads. disk_rounds.cpp writes, syncs and loads.
-// census.cpp makes a lost list again. recording.cpp tells the recorders.
-// absences.cpp does without a machine that is aside.
+// clearing.cpp makes room for captures. census.cpp makes a lost list again. recording.cpp tells the
+// recorders. absences.cpp does without a machine that is aside.
 #pragma once
 
 #include "protocol/checkpoint/term_state.hpp"
@@ -23,6 +23,7 @@ class Registrar : TermState {
   void receive(StoreId from, const Leave& leave);
   void receive(StoreId from, const Answer& answer);
   void receive(StoreId from, const Queued& queued);
+  void receive(StoreId from, const Cramped& cramped);
   void receive(StoreId from, const Holding& holding);
   void receive(StoreId from, const ListHeld& held);
   void receive(StoreId from, const Replica& replica, Bytes part);
@@ -114,6 +115,14 @@ class Registrar : TermState {
   void lack_memory();
   void start_save_again(Time wait);
   void continue_save();
+
+  // clearing.cpp
+  bool is_clearing() const { return phase_ == Phase::kRepairing && clearing_.round == round_; }
+  const Copy* copy_in_the_way(std::uint32_t segment, StoreId member) const;
+  void move_away(std::uint32_t segment);
+  bool start_clearing();
+  void note_refused_move(StoreId store, const Answer& answer);
+  void give_clearing_up();
 
   // restores.cpp
   void note_facts(Call& call) const;

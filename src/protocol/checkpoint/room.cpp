@@ -21,18 +21,43 @@ void Claim::use(std::int64_t bytes) {
   room_.promised_ -= bytes;
 }
 
+// If it had no copies.
+bool Room::could_hold(std::int64_t bytes) const {
+  return has_room_(std::max<std::int64_t>(bytes - in_use_(), 0));
+}
+
+bool Room::is_tight(std::int64_t segment_bytes) const {
+  return is_large(segment_bytes) && slots > 0 && !could_hold(4 * slots * segment_bytes);
+}
+
 // Copies must not fill a spare machine, or the kernel would kill the ranks that come to it. But
-// slots that the machine could never fill with such ranks and their two copies are not meant for
-// them.
+// slots that the machine could never fill with such ranks and their copies are not meant for them.
+std::int64_t Room::kept_for(const Heed& heed) const {
+  const std::int64_t idle = std::max<std::int64_t>(idle_slots, 0);
+  const std::int64_t bare = heed.first_copies ? std::max<std::int64_t>(slots - housed_, 0) : 0;
+  if (idle * heed.segment == 0 || !could_hold(3 * idle * heed.segment))
+    return std::max<std::int64_t>(bare - idle, 0) * heed.segment;
+  const bool is_whole = heed.rank > heed.segment && could_hold(idle * (heed.rank + heed.segment));
+  return idle * (is_whole ? heed.rank : heed.segment) + bare * heed.segment;
+}
+
 std::shared_ptr<Claim> Room::claim(const wire::CheckpointName& name, std::int64_t bytes,
-                                   std::int64_t rank_bytes) {
+                                   const Heed& heed) {
   const std::lock_guard lock(mutex_);
-  const std::int64_t for_ranks = std::max<std::int64_t>(idle_slots, 0) * rank_bytes;
-  const std::int64_t needed = promised_ + bytes;
-  const bool fits = bytes == 0 || has_room_(needed + for_ranks) ||
-                    (for_ranks > 0 && has_room_(needed) &&
-                     !has_room_(std::max<std::int64_t>(3 * for_ranks - in_use_(), 0)));
+  if (heed.rank > 0) offered_ = {heed.segment, heed.rank};
+  const bool fits = bytes == 0 || has_room_(promised_ + bytes + kept_for(heed));
   return fits ? std::make_shared<Claim>(*this, name, bytes) : nullptr;
+}
+
+std::int64_t Room::needed_beside(std::int64_t spare_bytes) {
+  const std::lock_guard lock(mutex_);
+  return offered_.rank > 0 && is_tight(offered_.segment) ? std::min(spare_bytes, kept_for(offered_))
+                                                         : spare_bytes;
+}
+
+std::shared_ptr<void> Room::house() {
+  ++housed_;
+  return {this, [](Room* room) { --room->housed_; }};
 }
 
 bool Room::has_rival(const wire::CheckpointName& name) {

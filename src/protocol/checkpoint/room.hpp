@@ -11,6 +11,8 @@
 
 namespace tidelock::protocol::checkpoint {
 
+inline constexpr std::int64_t kLargeSegment = 8 << 20;
+
 // It lasts for as long as its save or repair needs memory beside the settled copies.
 class Claim {
  public:
@@ -29,6 +31,13 @@ class Claim {
   std::int64_t left_;
 };
 
+// The ranks whose memory a claim must leave free.
+struct Heed {
+  std::int64_t segment = 0;   // the bytes that each saves,
+  std::int64_t rank = 0;      // and all that it takes, if that is known
+  bool first_copies = false;  // they also need room to capture
+};
+
 class Room {
  public:
   // Whether the machine could take that many more bytes for copies,
@@ -37,27 +46,40 @@ class Room {
   using InUse = std::function<std::int64_t()>;
 
   // Smaller segments than `least_segment` just try.
-  Room(HasRoom has_room, InUse in_use, std::int64_t least_segment = 8 << 20)
+  Room(HasRoom has_room, InUse in_use, std::int64_t least_segment = kLargeSegment)
       : has_room_(std::move(has_room)), in_use_(std::move(in_use)), least_segment_(least_segment) {}
 
   bool is_large(std::int64_t segment_bytes) const { return segment_bytes >= least_segment_; }
-  // Null if there is no room. Some is left for a rank with `rank_bytes` in each idle slot.
+  // Whether the machine could not hold two copies and two drafts of that size for each slot.
+  bool is_tight(std::int64_t segment_bytes) const;
+  // Null if there is no room.
   std::shared_ptr<Claim> claim(const wire::CheckpointName& name, std::int64_t bytes,
-                               std::int64_t rank_bytes = 0);
+                               const Heed& heed = {});
+  // What must be available for that many spare bytes to be kept. Where ranks offer saves and memory
+  // is tight, copies will soon fill them again, so only what ranks may come to take counts.
+  std::int64_t needed_beside(std::int64_t spare_bytes);
+  // While the result lasts, one slot has its first copy, and needs no room kept for it.
+  std::shared_ptr<void> house();
   // Whether a draft of another name has memory, which it will give back.
   bool has_rival(const wire::CheckpointName& name);
 
+  std::int64_t slots = 0;
   // Those in which no rank has yet shown that it has filled its state.
   std::atomic<std::int64_t> idle_slots = 0;
 
  private:
   friend class Claim;
 
+  bool could_hold(std::int64_t bytes) const;
+  std::int64_t kept_for(const Heed& heed) const;
+
   const HasRoom has_room_;
   const InUse in_use_;
   const std::int64_t least_segment_;
   std::atomic<std::int64_t> promised_ = 0;
+  std::atomic<std::int64_t> housed_ = 0;
   std::mutex mutex_;
+  Heed offered_;  // of the last claim that knew its rank
   std::multiset<wire::CheckpointName> names_;
 };
 

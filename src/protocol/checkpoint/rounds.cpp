@@ -12,6 +12,7 @@ namespace tidelock::protocol::checkpoint {
 using Verb = Order::Verb;
 
 void Registrar::advance() {
+  give_clearing_up();
   put_repair_off();
   while (leading_ && behind_.empty()) {
     clear_surplus();
@@ -94,7 +95,7 @@ bool Registrar::start_something() {
     const auto found = calls_.find(queue_.front());
     if (found != calls_.end() && found->second.outcome == Outcome::kNone) serving_ = found->first;
   }
-  if (serving_ == 0) return is_put_off;
+  if (serving_ == 0) return is_put_off || start_clearing();
   serve(calls_.at(serving_));
   return true;
 }
@@ -204,6 +205,8 @@ void Registrar::order(StoreId store, Order order, Bytes tail) {
     order.listing = list_.listing(post_.layout.turnover(), other);
   }
   if (phase_ == Phase::kSaving) order.next = next_.listing(post_.layout.turnover());
+  order.is_listed = !list_.segments.empty();
+  order.is_modest = phase_ == Phase::kSaving ? is_modest_ : is_clearing();
   order.reach = reach_.position;
   order.unwritten = awaited_by(store, order);
   if (order.verb == Verb::kBegin || order.verb == Verb::kCopy || order.verb == Verb::kLoad ||

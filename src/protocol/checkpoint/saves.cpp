@@ -24,12 +24,15 @@ void Registrar::start_save(const Call& call) {
   full_.clear();
   refused_.clear();
   had_rival_ = false;
+  is_modest_ = must_press_ = false;
+  clearing_ = {};
   sure_ = holders();
   leads_.clear();
   for (const auto& [i, member] : call.members) {
     next_.segments.push_back({member.size, {Copy{round_, member.store}}});
     SlotId& lead = leads_.try_emplace(member.store.machine, member.store.slot).first->second;
     lead = std::min(lead, member.store.slot);
+    is_modest_ |= post_.host.room().is_large(member.size);
   }
   for (const auto& [i, member] : call.members) {
     const bool has_base = listed(member.store, i) != 0 && list_.segments[i].size == member.size;
@@ -64,7 +67,7 @@ std::optional<StoreId> Registrar::partner_with_room(StoreId first, std::uint32_t
   const auto usual =
       layout.partner(name_, first, segment, lead == leads_.end() ? SlotId{} : lead->second);
   if (!usual || !full_.contains(usual->machine)) return usual;
-  const auto other = layout.draw_partner(name_, first, segment + round_, full_);
+  const auto other = layout.partner_in_step(name_, first, first, leads_.size(), full_);
   return other && layout.fitness(first, *other) >= layout.fitness(first, *usual) ? other
                                                                                  : std::nullopt;
 }
@@ -88,6 +91,8 @@ bool Registrar::place_copy(std::uint32_t segment) {
     done_[segment] = true;
     second = {};
     order(first.store, {.verb = Verb::kComplete, .segment = segment, .source_copy = first.serial});
+  } else if (is_modest_) {
+    must_press_ = true;
   } else {
     lack_memory();
     return false;
@@ -143,12 +148,19 @@ void Registrar::start_save_again(Time wait) {
   review_at_ = std::min(review_at_.value_or(Time::max()), post_.now + wait);
 }
 
+// Once all machines have refused, they are asked for the room that they keep for captures. That
+// takes a new round, since its serial tells two transfers to one store apart.
 void Registrar::continue_save() {
   start_round(Phase::kSaving);
+  if (std::exchange(must_press_, false)) {
+    is_modest_ = false;
+    full_.clear();
+    refused_.clear();
+  }
   for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
     if (!place_copy(i)) return;
   }
-  if (!awaited_.empty() || doubt_the_rest()) return;
+  if (must_press_ || !awaited_.empty() || doubt_the_rest()) return;
   point("committing_save");
   next_.saved_at = post_.now;
   Call& call = calls_.at(serving_);

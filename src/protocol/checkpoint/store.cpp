@@ -24,11 +24,22 @@ void CheckpointStore::begin_call(Rank rank, const wire::CheckpointCall& call, Wi
   has_saved_or_restored_ |= call.task == Task::kSave || call.task == Task::kRestore;
   const std::int64_t size = window.size;
   if (calls_.begin(rank, call, std::move(window))) copies_.capture(call, size);
+  copies_.end_turn();
 }
 
-void CheckpointStore::end_call(CallId id) { calls_.end(id); }
+bool CheckpointStore::make_room(const wire::CheckpointCall& turn, const Window& window) {
+  return expelled() || copies_.make_room(turn, window);
+}
 
-void CheckpointStore::rank_ended() { calls_.end_all(); }
+void CheckpointStore::end_call(CallId id) {
+  calls_.end(id);
+  copies_.end_turn();
+}
+
+void CheckpointStore::rank_ended() {
+  calls_.end_all();
+  copies_.rank_ended();
+}
 
 void CheckpointStore::receive(StoreId from, Bytes body) {
   const auto envelope = wire::take<Envelope>(body);
@@ -60,6 +71,7 @@ void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes bod
   on<Pull>(envelope, body, to_copies);
   on<Credit>(envelope, body, to_copies);
   on<Written>(envelope, body, to_copies);
+  on<Cleared>(envelope, body, to_copies);
   on<Last>(envelope, body, to_copies);
   on<Piece>(envelope, body,
             [&](const Piece& piece, Bytes packed) { copies_.receive(from, name, piece, packed); });
@@ -82,6 +94,7 @@ void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes bod
   };
   const auto without_tail = [&](const auto& note, Bytes) { to_registrar(note); };
   on<Join>(envelope, body, without_tail);
+  on<Cramped>(envelope, body, without_tail);
   on<Holding>(envelope, body, without_tail);
   on<ListHeld>(envelope, body, without_tail);
   on<NoticeHeld>(envelope, body, without_tail);

@@ -22,6 +22,8 @@ class CheckpointStore {
   // For its own rank. A drop or a sync has no window. After either end, no window of the call is
   // touched.
   void begin_call(Rank rank, const wire::CheckpointCall& call, Window window);
+  // Before a save that is offered. False if it is worth putting off: see clearing.cpp.
+  bool make_room(const wire::CheckpointCall& turn, const Window& window);
   void end_call(CallId id);
   void rank_ended();
 

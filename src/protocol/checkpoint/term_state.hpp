@@ -78,6 +78,16 @@ class TermState {
     std::size_t confirmed = 0;
   };
 
+  // Of old copies, from the machines of members that are about to save.
+  struct Clearing {
+    std::map<std::uint32_t, StoreId> cramped;  // by segment
+    std::uint32_t machines = 1;                // of the group
+    Serial round = 0;
+    int tries = 0;  // since the last save
+    bool lacked_room = false;
+    Time not_before{};
+  };
+
   using Holder = std::pair<StoreId, std::uint32_t>;  // a store, and a segment
 
   bool leading_ = false;
@@ -114,6 +124,9 @@ class TermState {
   std::set<std::uint32_t> refused_;    // segments whose last partner has no memory for this save
   bool had_rival_ = false;             // see Facts
   bool waits_for_review_ = false;      // before it serves the next call
+  bool is_modest_ = false;             // as in Order, for this save
+  bool must_press_ = false;            // since that has left a segment with no partner
+  Clearing clearing_;
 
   std::optional<Recording> recording_;
   std::map<StoreId, Notice> told_;  // recorders that await a save on disk

@@ -148,7 +148,10 @@ void Copies::receive(StoreId from, const Name& name, const Piece& piece, Bytes p
 Outcome Copies::take(const Duty& inflow, const Piece& piece, Bytes packed) {
   if (Draft* draft = piece.to_come > 0 ? draft_for(inflow) : nullptr) {
     const std::int64_t size = draft->size();
-    draft->claim = post_.host.room().claim(inflow.name, std::min(piece.to_come, size), size);
+    const std::int64_t rank = std::clamp<std::int64_t>(piece.rank_bytes, 0, kLargestSegment);
+    find(inflow.name, inflow.order.segment)->rank_bytes = rank;
+    draft->claim = post_.host.room().claim(inflow.name, std::min(piece.to_come, size),
+                                           {size, rank, inflow.order.is_modest != 0});
     if (!draft->claim) return Outcome::kNoMemory;
   }
   if (piece.is_whole == 0) return take(inflow, packed);
@@ -300,10 +303,11 @@ void Copies::send_pieces(Effort& allowance) {
 }
 
 // For a draft of the store's own rank. Returns false if it would not fit.
-bool Copies::claim_for(const Name& name, Draft& draft, Memory& window, Effort& allowance) {
+bool Copies::claim_for(const Name& name, Draft& draft, Memory& window, Effort& allowance,
+                       const Heed& heed) {
   Room& room = post_.host.room();
   if (!room.is_large(draft.size())) return true;
-  draft.claim = room.claim(name, estimate(draft.fresh_start(), window, allowance));
+  draft.claim = room.claim(name, estimate(draft.fresh_start(), window, allowance), heed);
   return draft.claim != nullptr;
 }
 
@@ -314,13 +318,14 @@ void Copies::begin_outflow(Outflow& outflow, Slot& slot, Memory* window, Effort&
       !claim_for(outflow.name, *own, *window, allowance)) {
     empty_draft(outflow.name, slot);
   }
+  if (window != nullptr) outflow.encoder = Encoder(own->is_frugal());
   const std::int64_t size = own != nullptr ? own->size() : slot.image.size;
   if (outflow.duty || outflow.pull.shape == Shape::kAll || !post_.host.room().is_large(size))
     return;
   const bool has_base = outflow.pull.shape == Shape::kChanges;
   if (window != nullptr) {
-    outflow.to_come =
-        estimate(has_base ? own->fresh_start() : Draft(size, nullptr), *window, allowance);
+    outflow.to_come = estimate(
+        has_base ? own->fresh_start() : Draft(size, nullptr, own->is_frugal()), *window, allowance);
     return;
   }
   for (std::int64_t offset = 0; offset < size; offset += kPieceBytes) {
@@ -424,6 +429,7 @@ std::byte* Copies::send_note(Outflow& outflow, Piece note, std::size_t bytes) {
   const auto charge = static_cast<std::int64_t>(std::max(bytes, kLeastCharge));
   outflow.credit -= charge;
   note.to_come = std::exchange(outflow.to_come, 0);
+  if (note.to_come > 0) note.rank_bytes = find(outflow.name, note.segment)->rank_bytes;
   note.sent_at = post_.now.count();
   note.is_paced = outflow.is_paced();
   if (outflow.is_paced()) post_.host.send_queue().note_sent(*outflow.turn, charge);

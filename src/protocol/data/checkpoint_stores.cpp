@@ -121,7 +121,7 @@ CheckpointStores::CheckpointStores(DataPath& data, Host& host, Control& control)
           std::bind_front(&CheckpointStores::has_room_for, this))),
       machines_(context_.directory.machines()),
       by_slot_(checkpoint::stores_on(context_.directory.machine(context_.self))) {
-  room_->idle_slots = context_.directory.machine(context_.self).planned_slots();
+  room_->idle_slots = room_->slots = context_.directory.machine(context_.self).planned_slots();
   const auto take = [this](Turn& turn, const data::SharedLink& link, const wire::Record& record) {
     if (record.header.destination >= by_slot_.size()) return;
     bytes_moved_.fetch_add(record.body.size(), std::memory_order_relaxed);
@@ -280,6 +280,13 @@ void CheckpointStores::pace(Turn& turn, Rank rank, const wire::CheckpointCall& c
   } else if (!pacer_->reserve(rank, call.window, call.offer, context_.clock.now().running,
                               room_->has_rival(call.name))) {
     result.outcome = Outcome::kNoMemory;
+  } else {
+    wire::CheckpointCall trial = call;  // the save will find what is wrong with its arrays
+    const bool may_wait = call.arrays.count != 0 && room_->is_large(call.offer.bytes);
+    const checkpoint::Window window = may_wait ? open_arrays(rank, trial) : checkpoint::Window{};
+    with_store(turn, context_.directory.slot_of(rank), [&](CheckpointStore& store) {
+      if (!store.make_room(call, window)) result.outcome = Outcome::kNoMemory;
+    });
   }
   router_.tell(turn, rank, result);
 }
@@ -433,7 +440,9 @@ void CheckpointStores::tick_pool() {
   if (spare == 0) return pool_->tick(now, false);
   if (now < pool_tick_at_) return;
   pool_tick_at_ = now + kTickPoolEvery;
-  chores_.add([=, this](Turn&) { pool_->tick(now, !host_.has_room_for(spare)); });
+  chores_.add([=, this](Turn&) {
+    pool_->tick(now, !host_.has_room_for(room_->needed_beside(static_cast<std::int64_t>(spare))));
+  });
 }
 
 void CheckpointStores::settle_questions(std::uint64_t through) {
