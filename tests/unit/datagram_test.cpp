@@ -38,6 +38,42 @@ TEST(Datagram, MachinesThatHaveGoneTakeLittleRoomInAHeartbeat) {
   EXPECT_LT(encode({.heartbeat = heartbeat}).size(), 5 * kLiving);
 }
 
+TEST(Datagram, AFewViewsEndAndStartAllTeamsOfAPod) {
+  constexpr std::uint32_t kTeams = 128;
+  WorldChanges wished;
+  for (std::uint32_t team = 0; team < kTeams; ++team) {
+    const AttemptResult result{.cause = AttemptCause::kMachine, .reason = "host-0017 crashed"};
+    wished.ends.push_back({.world = WorldId{team + 1}, .status = 1, .attempt = result});
+    WorldStart& start = wished.starts.emplace_back(WorldStart{AttemptId{team, 2}.token()});
+    for (MachineId id = 0; id < 16; ++id)
+      start.slots.push_back({id, SlotId{id == 5 ? kTeams - team : team}, 1});
+    start.slots.resize(team == 40 ? 3 : 16);
+  }
+  int views = 0;
+  for (; !wished.empty(); ++views) {
+    Datagram sent{.view = View{}};
+    sent.view.value().changes.merge(wished);
+    ASSERT_LE(encode(sent).size(), kLargestPayload);
+    const WorldChanges heard = as_heard_among(16, sent).view.value().changes;
+    for (const WorldStart& start : heard.starts) {
+      const auto own = std::ranges::find(wished.starts, start.token, &WorldStart::token);
+      ASSERT_NE(own, wished.starts.end());
+      ASSERT_TRUE(std::ranges::equal(start.slots, own->slots, [](SlotRun one, SlotRun other) {
+        return one.machine == other.machine && one.first == other.first && one.count == other.count;
+      }));
+      wished.starts.erase(own);
+    }
+    for (const WorldEnd& end : heard.ends) {
+      ASSERT_EQ(std::erase_if(wished.ends,
+                              [&](const WorldEnd& own) {
+                                return own.world == end.world && own.attempt == end.attempt;
+                              }),
+                1);
+    }
+  }
+  EXPECT_LE(views, 5);
+}
+
 TEST(Datagram, NoCrashOrProgressIsTakenFromASenderThatKnowsMoreMachines) {
   const MachineSet second(4, 0b10);
   const Datagram sent{.ballot = ViewProposal{.crashed = second},

@@ -102,12 +102,51 @@ constexpr std::size_t kLongestRun = 2 + UINT8_MAX;
 
 using Octets = std::vector<std::uint8_t>;
 
+// A loss ends a hundred teams for one reason, and starts them on nearly the same slots. So in these
+// lists each item but the first is sent as the bits in which it differs from the one before.
+template <class T>
+concept Alike = std::same_as<T, WorldStart> || std::same_as<T, WorldEnd>;
+
+void flip_by(Octets& bytes, const Octets& before) {
+  for (std::size_t i = 0; i < std::min(bytes.size(), before.size()); ++i) bytes[i] ^= before[i];
+}
+
 class Writer {
  public:
   void operator()(const auto&... values) { (put(values), ...); }
   std::vector<std::byte> take() { return std::move(bytes_); }
 
+  void put_after(const Alike auto& before, const Alike auto& item) {
+    Octets bytes = octets_of(item);
+    flip_by(bytes, octets_of(before));
+    put(static_cast<Count>(bytes.size()));
+    put_runs(bytes);
+  }
+
  private:
+  static Octets octets_of(const Alike auto& item) {
+    Writer writer;
+    fields(writer, item);
+    const auto* first = reinterpret_cast<const std::uint8_t*>(writer.bytes_.data());
+    return {first, first + writer.bytes_.size()};
+  }
+
+  template <Alike Item>
+  void put(const std::vector<Item>& items) {
+    put(static_cast<Count>(items.size()));
+    for (std::size_t i = 0; i < items.size(); ++i)
+      i == 0 ? fields(*this, items[0]) : put_after(items[i - 1], items[i]);
+  }
+
+  // Slots count from those of the run before, so that the next team's runs are the same.
+  void put(const std::vector<SlotRun>& runs) {
+    put(static_cast<Count>(runs.size()));
+    for (std::uint32_t last = 0; const SlotRun& run : runs) {
+      (*this)(run.machine, number_of(run.first) - last, run.count);
+      last = number_of(run.first);
+    }
+  }
+
   void put_raw(const void* data, std::size_t size) {
     if (size == 0) return;
     bytes_.resize(bytes_.size() + size);
@@ -191,7 +230,34 @@ class Reader {
     if (next<bool>()) fields(*this, section.emplace());
   }
 
-  void get(std::ranges::contiguous_range auto& sequence) {
+  template <Alike Item>
+  void get(std::vector<Item>& items) {
+    Octets before;
+    for (auto left = next<Count>(); left > 0 && !overrun_; --left) {
+      if (items.empty()) {
+        const auto* first = reinterpret_cast<const std::uint8_t*>(rest_.data());
+        fields(*this, items.emplace_back());
+        before.assign(first, reinterpret_cast<const std::uint8_t*>(rest_.data()));
+        continue;
+      }
+      Octets bytes(next<Count>());
+      get_runs(bytes);
+      flip_by(bytes, before);
+      Reader reader(std::as_bytes(std::span(bytes)));
+      fields(reader, items.emplace_back());
+      overrun_ |= !reader.read_exactly();
+      before = std::move(bytes);
+    }
+  }
+
+  void get(std::vector<SlotRun>& runs) {
+    get_sequence(runs);
+    for (std::uint32_t last = 0; SlotRun & run : runs)
+      run.first = SlotId{last += number_of(run.first)};
+  }
+
+  void get(std::ranges::contiguous_range auto& sequence) { get_sequence(sequence); }
+  void get_sequence(auto& sequence) {
     const auto count = next<Count>();
     overrun_ |= count > rest_.size();
     if (overrun_) return;
@@ -335,6 +401,18 @@ std::vector<std::byte> write(const Whole& whole) {
   return writer.take();
 }
 
+template <class Change>
+std::size_t bytes_to_add(const std::vector<Change>& list, const Change& change) {
+  if constexpr (Alike<Change>) {
+    if (!list.empty()) {
+      Writer writer;
+      writer.put_after(list.back(), change);
+      return writer.take().size();
+    }
+  }
+  return write(change).size();
+}
+
 template <class Whole>
 std::optional<Whole> read(Bytes bytes, const Directory& directory) {
   Reader reader(bytes);
@@ -357,7 +435,7 @@ void WorldChanges::merge(const WorldChanges& other) {
   constexpr std::size_t kRoom = kLargestPayload - 400;  // the rest of a ballot, at 1,000 machines
   std::size_t bytes = empty() ? 0 : write(*this).size();
   const auto add = [&](auto& list, const auto& change) {
-    const std::size_t more = write(change).size();
+    const std::size_t more = bytes_to_add(list, change);
     if (bytes > 0 && bytes + more > kRoom) return;
     bytes += more;
     list.push_back(change);
