@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <csignal>
-#include <deque>
+#include <map>
 #include <thread>
 
 #include "launch/system/files.hpp"
@@ -68,7 +68,7 @@ class RankStarter::Queue : public std::enable_shared_from_this<Queue> {
     for (; threads_ < kMostThreads && (threads_ - busy_) * kRanksForAThread < waiting; ++threads_) {
       std::thread(&Queue::work, shared_from_this()).detach();
     }
-    std::ranges::move(starts, std::back_inserter(starts_));
+    for (RankStart& each : starts) starts_.emplace(each.turn, std::move(each));
     added_.notify_all();
   }
 
@@ -83,8 +83,7 @@ class RankStarter::Queue : public std::enable_shared_from_this<Queue> {
     prctl(PR_SET_NAME, "tidelock-parent");
     for (std::unique_lock lock(mutex_);; --busy_) {
       added_.wait(lock, [this] { return !starts_.empty(); });
-      RankStart next = std::move(starts_.front());
-      starts_.pop_front();
+      const RankStart next = std::move(starts_.extract(starts_.begin()).mapped());
       ++busy_;
       lock.unlock();
       start(next);
@@ -142,7 +141,7 @@ class RankStarter::Queue : public std::enable_shared_from_this<Queue> {
 
   std::mutex mutex_;
   std::condition_variable added_;
-  std::deque<RankStart> starts_;
+  std::multimap<std::uint32_t, RankStart> starts_;  // by turn
   std::size_t threads_ = 0;
   std::size_t busy_ = 0;
   std::vector<std::pair<int, Fd>> inherited_;  // copies, since the engine may end meanwhile
