@@ -187,6 +187,10 @@ class Loop final : public Engine, Machine::Host {
     supervisor_.admission_refused(token, why);
   }
   protocol::health::CoreReading read_cores() override;
+  std::int64_t step_of(Rank rank) override {
+    const wire::TimeAccount* account = time_account(rank);
+    return account != nullptr ? account->step.load() : 0;
+  }
   void rank_failed(const protocol::RankEnd& end) override { supervisor_.rank_failed(end); }
   bool has_mpi_program() override { return arena_.page().has_mpi_program; }
   void rank_aborted(Rank rank, const Verdict& why) override { supervisor_.rank_aborted(rank, why); }

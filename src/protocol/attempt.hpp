@@ -96,6 +96,13 @@ struct MachineOffer {
   State state = State::kOpen;
   std::uint32_t slots = 0;
   std::vector<SlotRun> free;  // empty unless it is open or slow
+
+  std::uint32_t free_slots() const {
+    std::uint32_t sum = 0;
+    for (const SlotRun& run : free) sum += run.count;
+    return sum;
+  }
+  bool is_empty() const { return state == State::kOpen && free_slots() == slots; }
 };
 
 // Every machine has one. All calls come from the control plane's thread, and none may block.
@@ -120,6 +127,8 @@ class AttemptScheduler {
   // Asked each tick while no attempt runs and next() gives none. An answer ends the job, so it must
   // wait until every result is recorded.
   virtual std::optional<Ending> ending(const std::vector<MachineOffer>& offers) = 0;
+  // The ranks that this team had on one machine are to start on the other, if it has room by then.
+  virtual void rehome(std::uint32_t /*team*/, MachineId /*from*/, MachineId /*to*/) {}
   // Asked of every machine after each end. An answer aborts the job.
   virtual std::optional<Ending> failure() const { return std::nullopt; }
 

@@ -31,6 +31,7 @@ void Machine::tick_health() {
     });
   }
   tell_membership(&Membership::announce_slowness, monitor_.end_period(around));
+  if (has_teams()) balance(around.cores);
 }
 
 void Machine::health_changed(MachineId machine, const MachineHealth& health) {

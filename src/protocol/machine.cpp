@@ -95,7 +95,7 @@ void Machine::datagram(MachineId from, Bytes payload, std::optional<Time> arrive
   payload = monitor_.receive(from, payload, arrived ? *arrived : host_.read_clock());
   Bytes whole = payload;
   const auto stamp = wire::take<std::int64_t>(payload);
-  if (!stamp) return;
+  if (!stamp || take_balancing(from, whole)) return;
   if (*stamp == wire::Vouch::kMark) {
     const auto vouch = wire::take<wire::Vouch>(whole);
     if (vouch) post([=, this] { follow_vouch(from, *vouch, Standing::Way::kDatagram); });

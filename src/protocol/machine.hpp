@@ -14,6 +14,7 @@
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/data/mirrored_windows.hpp"
+#include "protocol/ensemble/balancer.hpp"
 #include "protocol/health/monitor.hpp"
 #include "protocol/link/alibi.hpp"
 #include "protocol/link/panel.hpp"
@@ -58,7 +59,8 @@ class Machine : Membership::Host,
     // In a final state, the peer's links are closed. If the machine is this one, every link is.
     virtual void machine_changed(MachineId machine, MachineState state) = 0;
     virtual void health_changed(MachineId /*machine*/, const MachineHealth& /*health*/) {}
-    virtual health::CoreReading read_cores() { return {}; }  // since the last call
+    virtual health::CoreReading read_cores() { return {}; }    // since the last call
+    virtual std::int64_t step_of(Rank /*rank*/) { return 0; }  // the last that it has offered
     virtual void rank_failed(const RankEnd& end) = 0;
     virtual void lock_event(const LockEvent& event) = 0;
     virtual void checkpoint_event(const CheckpointEvent& /*event*/) {}
@@ -211,6 +213,7 @@ class Machine : Membership::Host,
     std::optional<AttemptStep> step;  // that the host is running
     std::optional<Time> aborted_at;
     std::optional<Rank> saver;  // that has been asked for a save, after which its team moves
+    Time ordered_until{};       // the leader wants it to move
     bool is_warned = false;
     bool is_killed = false;
   };
@@ -306,6 +309,13 @@ class Machine : Membership::Host,
   std::optional<Rank> offering_rank(const LocalWorld& world);
   std::set<WorldId> teams_to_move();
   void follow_moves();
+
+  // balancing.cpp
+  ensemble::Load measure_load(const health::CoreReading& cores);
+  void balance(const health::CoreReading& cores);
+  void take_load(MachineId from, const ensemble::Load& load);
+  void take_move_order(const std::vector<WorldId>& worlds);
+  bool take_balancing(MachineId from, Bytes datagram);
 
   // queues.cpp
   void follow_queue(const mirror::Placement& placement);
@@ -435,6 +445,11 @@ class Machine : Membership::Host,
   std::vector<wire::TeamState> teams_{directory_.start().teams.count};
   std::set<WorldId> team_worlds_;  // that run, on any machine
   Time look_for_moves_at_{};
+  ensemble::Balancer balancer_;
+  struct {
+    std::int64_t highest = 0;  // of the ranks here, at the last look
+    std::int64_t last = 0;     // as in Load
+  } steps_;
   bool is_closing_ = false;  // its host has had SIGTERM
   EngineClock clock_;
   LeaseClock lease_clock_;

@@ -28,6 +28,8 @@ void Machine::team_ended(WorldId world, const AttemptResult& result) {
   teams_[team].stage = is_done ? Stage::kDone : Stage::kStarting;
   if (!is_done) lead_.unstarted.insert(team);
   team_worlds_.erase(world);
+  for (const auto [from, to] : balancer_.take_move(world))
+    attempts_->scheduler().rehome(team, from, to);
   lead_.foresee_at = running();
   host_.write_team(team, teams_[team]);
   attempts_->team_ended(world, result);
@@ -68,10 +70,8 @@ std::set<WorldId> Machine::teams_to_move() {
   if (is_closing_) return team_worlds_;  // with a save, they lose less even if they must wait
   if (!lead_.unstarted.empty()) return {};
   std::uint64_t free = 0;
-  for (const MachineOffer& offer : ask_membership(std::mem_fn(&Membership::offers))) {
-    for (const SlotRun& run : offer.free)
-      free += offer.state == MachineOffer::State::kOpen ? run.count : 0;
-  }
+  for (const MachineOffer& offer : ask_membership(std::mem_fn(&Membership::offers)))
+    free += offer.state == MachineOffer::State::kOpen ? offer.free_slots() : 0;
   std::set<WorldId> found;
   for (auto id = team_worlds_.begin(); id != team_worlds_.end() && free > 0; ++id) {
     if (const auto here = worlds_.find(*id); here != worlds_.end() && !offering_rank(here->second))
@@ -101,16 +101,17 @@ void Machine::follow_moves() {
       std::ranges::count(teams_, Stage::kStarting, &wire::TeamState::stage) > 0 || has_errands();
   for (auto& [id, world] : worlds_) {
     LocalAttempt& attempt = world.attempt;
-    if (!movers.contains(id) || attempt.is_killed || attempt.is_warned || !offering_rank(world)) {
+    const bool is_to_move = movers.contains(id) || running() < attempt.ordered_until;
+    if (!is_to_move || attempt.is_killed || attempt.is_warned || !offering_rank(world)) {
       if (!is_settling) attempt.saver.reset();
     } else if (!attempt.saver) {
       attempt.saver = offering_rank(world);
       stores_.pacer().ask_to_save(*attempt.saver);
     } else if (!stores_.pacer().owes_save(*attempt.saver) && !local(*attempt.saver).ended) {
       const bool drains = own == Health::kDraining;
+      const char* why = drains ? "draining" : movers.contains(id) ? "slow" : "crowded";
       doom_attempt(id, {.cause = drains ? AttemptCause::kDrained : AttemptCause::kSlow,
-                        .reason = formatted("{} is {}", directory_.machine(self_).name,
-                                            drains ? "draining" : "slow")});
+                        .reason = formatted("{} is {}", directory_.machine(self_).name, why)});
     }
   }
 }

@@ -1,5 +1,6 @@
 // A team that meets every 10 ms, and does what the file cues/TEAM.ATTEMPT says, or else cues/all.
 // Its state is the number of those meetings. With offers=1 it offers that each time.
+// With works=1 it keeps its core busy between them.
 #include <mpi-ext.h>
 
 #include <array>
@@ -50,6 +51,11 @@ void obey(const std::string& verb, int number) {
   if (verb == "read") say("read '" + std::string(std::istreambuf_iterator(std::cin), {}) + "'");
 }
 
+void pass_time() {
+  if (option("works", "0") != "1") return sleep_for(0.01);
+  for (const double until = MPI_Wtime() + 0.01; MPI_Wtime() < until;) continue;
+}
+
 void leave(int /*signal*/) { _exit(0); }
 
 }  // namespace
@@ -71,7 +77,7 @@ int main(int argc, char** argv) {
   say("of " + std::to_string(ranks) + " in " + std::to_string(teams) + " is process " +
       std::to_string(getpid()) + " in group " + std::to_string(getpgrp()) + " on " +
       machine_name());
-  for (std::string last;; sleep_for(0.01)) {
+  for (std::string last;; pass_time()) {
     if (offers) MPIX_State_offer(MPI_COMM_WORLD, name().c_str(), ++meetings);
     const std::string cue = next_cue();
     if (cue == std::exchange(last, cue)) continue;

@@ -1,8 +1,11 @@
-"""Teams that offer saves leave machines that are draining or slow."""
+"""Teams that offer saves leave machines that are draining, slow or crowded."""
 
 import os
 import signal
 import time
+from pathlib import Path
+
+import pytest
 
 from harness.faults import deliver
 from harness.process import eventually, state
@@ -119,6 +122,46 @@ def test_a_job_ends_with_its_saves_on_disk_once_every_host_has_had_sigterm(teams
     assert time.monotonic() - began < 20, "it sat out the time that ranks have to save"
     listed = teams.tool("checkpoints", teams.home / "saves")
     assert all(f"team {team}" in listed for team in net.hosts)
+
+
+def await_move_to_free_core(teams, crowded):
+    """No team moves to a core that other work keeps busy."""
+    (free,) = os.sched_getaffinity(0) - {crowded}
+
+    def idle_seconds():
+        line = Path("/proc/stat").read_text().partition(f"cpu{free} ")[2]
+        return int(line.split()[3]) / os.sysconf("SC_CLK_TCK")
+
+    began, idle = time.monotonic(), idle_seconds()
+    while not any(each["team"] == 3 for each in teams.events("team_ended")):
+        time.sleep(0.1)
+        if (waited := time.monotonic() - began) > 30:
+            assert idle_seconds() - idle < 0.85 * waited, "no team moved to the idle machine"
+            pytest.skip("the host has other work on the test's cores")
+
+
+@pytest.mark.cores(2)
+@pytest.mark.whole_cores
+def test_the_last_teams_spread_over_the_machines_of_those_that_are_done(teams):
+    teams.start(f"-n 4 --team-size 1 --machines 2 {NO_SAVES}", teams.program, "offers=1", "works=1")
+    assert [teams.machines(team) for team in range(4)] == [[0], [0], [1], [1]]
+    teams.await_event("time_spent", machine=0)  # by then it knows which core its ranks use
+    for team in (0, 1):
+        teams.cue("finish", team)
+    await_move_to_free_core(teams, min(os.sched_getaffinity(teams.places(2)[0].pid)))
+    assert_moved(teams, 3, "slow", [0])
+    assert teams.await_event("team_ended", team=3)["reason"].endswith("-m1 is crowded")
+    teams.finish()
+    assert teams.attempts() == {0: 1, 1: 1, 2: 1, 3: 2}
+
+
+def test_a_team_that_loses_a_rank_does_not_go_back_to_a_slow_machine(teams):
+    start(teams, SPREAD, 4, offers=0)
+    group = teams.places(2)[1].group
+    slow_down(teams, group, 0.7, 0.3)
+    teams.kill(2, rank=0)
+    assert teams.machines(2, 2) == [2, 4]
+    teams.finish()
 
 
 def slow_down(teams, group, stopped, running, moves=0):

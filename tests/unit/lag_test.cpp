@@ -1,6 +1,7 @@
 // When a machine that is not sick is named, so that its teams move.
 #include <gtest/gtest.h>
 
+#include "protocol/health/cores.hpp"
 #include "protocol/health/judge.hpp"
 
 namespace tidelock::protocol::health {
@@ -53,6 +54,14 @@ TEST(Lag, NamesNoMachineWhereAMoveWouldGainNothing) {
   Evidence has_no_movers = with_other_work(500);
   has_no_movers.bytes_to_move.reset();
   EXPECT_EQ(periods_to_name({has_no_movers}), 0);
+}
+
+TEST(Lag, TakesNoCoresForWantedThatAreOftenIdle) {
+  CoreReading reading{.cores = 3, .core_count = 2, .ranks = 128, .running = 0.4, .waiting = 3};
+  reading.busy = {0.7, 0.8};
+  EXPECT_FALSE(reading.wants_all_cores());
+  reading.busy = {0.9, 1};
+  EXPECT_TRUE(reading.wants_all_cores());
 }
 
 TEST(Lag, AllowsForTheJobsPacketsWhenTheNeighboursHaveGoneIdle) {

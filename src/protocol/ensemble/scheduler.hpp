@@ -43,6 +43,7 @@ class Scheduler final : public AttemptScheduler {
   void set_leading(bool leading) override;
   std::vector<AttemptStart> next(const std::vector<MachineOffer>& offers) override;
   std::optional<Ending> ending(const std::vector<MachineOffer>& offers) override;
+  void rehome(std::uint32_t team, MachineId from, MachineId to) override;
   std::optional<Ending> failure() const override { return failure_; }
 
   const History& history() const { return history_; }
@@ -73,7 +74,8 @@ class Scheduler final : public AttemptScheduler {
   Date time_used_ = 0;  // by the attempts that have ended in this run
   std::uint32_t done_before_ = 0;
   std::vector<std::vector<SlotRun>> homes_;  // by team: the slots of its latest attempt
-  Date last_end_ = 0;                        // of a team's attempt
+  std::set<MachineId> relieved_;  // those that have shared out their teams, on either side
+  Date last_end_ = 0;             // of a team's attempt
   std::optional<Ending> failure_;
 };
 

@@ -44,6 +44,13 @@ void Scheduler::team_ended(AttemptId id, const AttemptResult& result) {
   failure_ = {result.status, formatted("team {} {}: {}", id.member, how, result.reason)};
 }
 
+void Scheduler::rehome(std::uint32_t team, MachineId from, MachineId to) {
+  for (SlotRun& run : homes_.at(team)) {
+    if (run.machine == from) run.machine = to;
+  }
+  relieved_.insert({from, to});
+}
+
 // A first attempt starts with the job.
 std::vector<AttemptStart> Scheduler::next_teams(std::vector<MachineOffer> offers) const {
   std::vector<AttemptStart> starts;
@@ -53,10 +60,15 @@ std::vector<AttemptStart> Scheduler::next_teams(std::vector<MachineOffer> offers
     if (team.attempts.empty() || failure_) continue;
     starts.push_back({{index, team.last_number() + 1}});
     homes.push_back(homes_[index]);
-    if (team.attempts.back().ending != ensemble::Ending::kSlow) continue;
     for (SlotRun& run : homes.back()) {
       if (offers[run.machine].state == MachineOffer::State::kSlow) run.machine = kMostMachines;
     }
+  }
+  // Lost ranks undo a move only as a last resort.
+  for (const MachineId id : relieved_) {
+    MachineOffer& offer = offers[id];
+    if (offer.state == MachineOffer::State::kOpen && !offer.is_empty())
+      offer.state = MachineOffer::State::kSlow;
   }
   std::vector<std::vector<SlotRun>> slots = take_slots_again(homes, offers);
   for (std::size_t i = 0; i < starts.size(); ++i) starts[i].slots = std::move(slots[i]);

@@ -23,6 +23,19 @@ double other_work(const CoreReading& reading, const std::vector<Vitals>& neighbo
 
 }  // namespace
 
+double CoreReading::busy_share() const {
+  double sum = 0;
+  for (std::size_t bit = 0; bit < kBits; ++bit) sum += (cores >> bit & 1) != 0 ? busy[bit] : 0;
+  return sum / static_cast<double>(core_count);
+}
+
+// A hypervisor also takes time whenever an idle core wakes. Only a quota leaves wanted cores idle.
+bool CoreReading::wants_all_cores() const {
+  const double nearly_all = 0.85 * static_cast<double>(std::min(ranks, core_count));
+  return running + waiting >= nearly_all &&
+         (quota || busy_share() * static_cast<double>(core_count) >= nearly_all);
+}
+
 void describe_cores(const CoreReading& reading, const std::vector<Vitals>& neighbours,
                     bool knows_all, Vitals& own) {
   const auto count = static_cast<double>(reading.core_count);

@@ -24,11 +24,10 @@ struct CoreReading {
   std::optional<double> quota;
   double stopped = 0;  // the share of the period in which the engine was not even ready
 
+  double busy_share() const;  // of its own cores
   // Or else the job has no use for the time that it does not get.
   bool is_held_up() const { return waiting > running && waiting > 0.1; }
-  bool wants_all_cores() const {
-    return running + waiting >= 0.85 * static_cast<double>(std::min(ranks, core_count));
-  }
+  bool wants_all_cores() const;
 };
 
 // Fills in the figures about cores. `knows_all` says that the job has no machine but `neighbours`.

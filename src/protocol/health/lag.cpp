@@ -12,9 +12,6 @@ constexpr int kWeightOfCalm = 2;
 // A machine may lag only under load, and no team is to go back and forth.
 constexpr int kPeriodsToWithdraw = 600;
 constexpr int kMostDoublings = 7;
-// What a move is taken to cost: a save, a start and a restore.
-constexpr Time kPerMove = 4s;
-constexpr Time kPerByte = 10ns;
 
 std::int64_t excess_of(const Slowness& found) {
   return std::int64_t{found.figure} - std::int64_t{found.typical};
@@ -45,9 +42,7 @@ void Lag::end_period(Time length, std::span<const Loss> losses,
   }
   lead_ = std::min(lead_ + 1, kPeriodsToName);
   lost_ += std::min(length, 2 * kPeriod) * excess_of(lag->found) / 1000;
-  if (lead_ == kPeriodsToName &&
-      (lost_ - kPerMove) / kPerByte >= static_cast<std::int64_t>(*bytes_to_move))
-    slowness_ = lag->found;
+  if (lead_ == kPeriodsToName && lost_ >= cost_of_move(*bytes_to_move)) slowness_ = lag->found;
 }
 
 }  // namespace tidelock::protocol::health

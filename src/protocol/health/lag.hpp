@@ -10,6 +10,11 @@
 
 namespace tidelock::protocol::health {
 
+// What a move of that much state from one machine is taken to cost: a save, a start and a restore.
+inline Time cost_of_move(std::uint64_t bytes) {
+  return 4s + 10ns * static_cast<std::int64_t>(std::min(bytes, std::uint64_t{1} << 50));
+}
+
 class Lag {
  public:
   // Time that the machine lost in one period.
