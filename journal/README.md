@@ -107,6 +107,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [ensembles-of-programs](ensembles-of-programs.md) | The scheduler and the folder of `tidelock ensemble` |
 | [ensemble-recovery](ensemble-recovery.md) | The ensemble's first design for recovery |
 | [storm-on-teams](storm-on-teams.md) | Goodput on teams at a loss every 60, 15 and 8 s, beside the old design, and one real pod |
+| [dense-storm](dense-storm.md) | The dense job on teams at full size: two storms, two calm runs, and where their time went |
 | [moving-teams](moving-teams.md) | Moving teams off a machine that is not sick, but sets their pace |
 | [spreading-teams](spreading-teams.md) | Giving half of a crowded machine's teams to an empty one, during a run and at its end |
 | [storm](storm.md) | 16,384 ranks on real machines, while one is lost every minute |

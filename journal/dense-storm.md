@@ -1,0 +1,80 @@
+# The dense job on teams, at full size
+
+**The questions,** which one pod could not answer. Does the job on teams reach a goodput of 90% at a loss each minute, and 75% at one every 15 s? Do 1,024 teams start within 4 s? What do eight neighbours and a slow machine do to it?
+
+## Method
+
+These are single runs of `bench/storm/storm.py` with its defaults and `--seed 31`, at `6e2ad70e`: 16,384 ranks in 1,024 teams, on 128 + 10 virtual machines of two cores and 8 GiB. A member has 400 steps.
+The machines' speeds differ by up to a factor of two, their tunnels use their own cores, and up to 120 other machines of ours were at work on the same hosts.
+
+The runs came in the order of the columns, within 33 minutes. The first storm had ten losses. Its third was the eight neighbours, its fourth a real cut of the network, and its fifth a real loss of power. A machine turned slow at the sixth, and stayed so. The second storm had 15 losses, with the same third and sixth, all by `tidelock fault`.
+
+**The limit** is the job's steps at the rate of `bench/bound` on the same machines. That was 5,319 a second before the first run, and **4,535 after the last**. The bound sends its strips whole, and we compress them, which is why a run can beat it.
+
+## The table
+
+| | Calm | A loss each minute | Calm | One every 15 s |
+|---|--:|--:|--:|--:|
+| Members | 3,072 | 8,192 | 8,192 | 3,072 |
+| The answer | `ba618270` | `5135b5b3` | `5135b5b3` | `ba618270` |
+| **The whole run, s** | 223 | 642 | 554 | 401 |
+| The limit, from the first bound, s | 231 | 616 | 616 | 231 |
+| **Run over limit** | 0.96 | **1.04** | 0.90 | 1.74 |
+| Steps a second that count, while all teams have work | 6,372 | 5,456 | 6,305 | 3,896 |
+| **Goodput,** over the calm runs' mean | | **86.1%** | | **61.5%** |
+| *Half, 90% and the last of the machines, s from the launch* | | | | |
+| Ranks are in MPI | 0.4, 0.6, 0.9 | 0.3, 0.5, 0.7 | 0.4, 0.6, 1.0 | 0.4, 0.7, 2.6 |
+| First exchange | 1.9, 2.0, 2.6 | 1.3, 1.6, 2.1 | 1.6, 1.7, 2.0 | 1.3, 5.2, 5.8 |
+| Last work | 201, 222, 222 | 619, 634, 641 | 534, 552, 553 | 323, 397, 398 |
+| From the first idle team to the last step, s | 55 | 77 | 62 | 132 |
+| An epoch: median and slowest 1%, ms | 51, 170 | 51, 202 | 51, 202 | 51, 240 |
+| The longest epoch, s | 2.2 | 2.6 | 1.1 | **7.5** |
+| *Share of the cores up to the 90%, in %* | | | | |
+| Computing: ranks | 24.7 | 24.8 | 26.8 | 16.2 |
+| Engines in user mode | 8.7 | 9.9 | 8.8 | 8.9 |
+| Sending: engines in the kernel | 5.0 | 5.2 | 4.6 | 5.1 |
+| Sending: interrupts and tunnels, with all other work | 15.3 | 16.7 | 15.5 | 17.4 |
+| On disk | 0 | 0 | 0 | 0 |
+| Taken by the hypervisor | 9.1 | 8.9 | 9.6 | 12.1 |
+| Idle | 37.1 | 34.4 | 34.7 | 40.3 |
+| *A rank's time up to the 90%, in %, with 64 ranks to a core* | | | | |
+| Waiting for strips | 64 | 61 | 65 | 49 |
+| Waiting in collectives, which are mostly the offers' meetings | 29 | 30 | 29 | 36 |
+| Waiting for a core | 4.6 | 4.1 | 4.6 | 3.7 |
+| Saving; recovering | 1.1; 1.3 | 2.9; 1.3 | 0.3; 0.8 | 6.7; 2.9 |
+| *What the teams' time was lost to, in points* | | | | |
+| Waiting for a silent machine | 0 | 0.7 | 0 | 2.1 |
+| Starting again and restoring | 0.3 | 0.8 | 0 | 4.5 |
+| Computing steps again | 0.3 | 5.7 | 0 | 11.3 |
+| Paused for saves | 0.9 | 1.2 | 0.2 | 3.1 |
+| The rest: slower steps, and waits of teams that run | | 5.4 | | 17.5 |
+| Saves | 1,296 | 15,062 | 1,024 | 12,440 |
+| A typical save: its pause, and until it is safe, s | 1.1, 4.8 | 0.3, 1.1 | 0.9, 5.4 | 0.5, 2.1 |
+| *Until all struck teams had restored: least, median and most s* | | | | |
+| One crash | | 5.7, 8.3, 17.6 | | 8.3, 13.8, 18.3 |
+| Eight neighbours | | 8.4 | | 13.5 |
+| A silence | | 7.4, 10.9, 11.6 | | 13.5, 18.5, 26.5 |
+| Checkpoints lost | 0 | 0 | 0 | 0 |
+| Healthy machines expelled | 0 | 0 | 0 | 0 |
+| Machines named slow that nobody had slowed | 8 | 4 | 5 | 11 |
+
+The cut and the loss of power are left out of the restores' rows, since the script does not know when they came. From their expulsion until all had restored took 7.7 and 6.2 s. In the last run the slow machine was expelled, after 280 s.
+
+**Both goodputs miss their targets.** The run over its limit meets 1.4, and the first exchange meets 4 s in three of four runs. The last storm also met worse machines: it had lost a third of its rate in its first ten seconds, before any fault. Against a calm rate scaled by the second bound, its goodput would be 72%, which is arithmetic.
+
+**Why the last were last.** Of the last 13 machines, 7 to 12 waited for others and the rest ran slower. A member takes 65 s, so the queue cannot even out the pods' last ones.
+
+## What the runs showed
+
+- **A pod goes at the pace of the machine that the hypervisor takes most from.** In the long calm run, pods whose busiest machine lost 37 to 52% did 606 to 848 steps a second. The others did 677 to 1,014. The median machine was a third idle. That machine changes within minutes, and moves a pod's rate by more than the four points that we miss.
+- **Two fifths of the steps that were computed again came before the pacer had learned.** The first three losses cost each struck team 32, 49 and 34 s, and later ones mostly 11 to 15. At 11 to 15 s for all, the storm would have gained 2.2 points. A run of 18 hours pays that once.
+- **All teams made their first save within the same ten seconds.** That pause was 1.25 s, against 0.25 s once they had spread. It then set the next interval to about a minute, so 120 of the 128 teams that the second loss struck had no save.
+- **A save costs much more than its pause.** With 30 saves a second, the engines took a fifth more time for each step. We put the 5.4 points down to that and to the restarts, which would make a save cost its team 1.5 to 2 s. We did not measure it by itself. With a team struck every 450 s, no interval then loses under 8%.
+- **A third of the saves came in a member's last 100 steps,** where they protect little.
+- **Busy machines are named slow when the others go idle.** The tunnel's time counts as other work, and the typical machine's falls at the end of a run. In the first calm run 144 teams were moved, and in the last storm 419, off machines that nobody had slowed. Meanwhile the teams of the one truly slow machine waited 70 s for room.
+
+**A wrong guess.** The first storm's rate fell by a tenth after the machine turned slow, and we blamed that machine's copies and lists. But the pods that had slowed were those whose busiest machine had begun to lose 35 to 44% to the hypervisor.
+
+## Status and the report at this size
+
+`tidelock status` took 5.8 s on a machine of the job, of which 2 s were its own processor time, and printed 1,561 lines, with the answers in the first six. `tidelock report` of the first calm run took 0.4 s. Its page has 1.7 MB, and Chromium drew it in 1.3 s. The herd of first saves and the moved pod are plain to see there.
