@@ -64,6 +64,14 @@ inline constexpr Time kGatherForSync = 2ms;     // the same, if somebody waits f
 inline constexpr Time kWriteAgainAfter = 10s;   // after a failure, unless somebody waits for it
 inline constexpr Time kWriteWindowEvery = 10s;  // a mirrored one that has been used
 
+// The holders of a mirrored window: see mirror::Pings.
+inline constexpr Time kPingEvery = 80ms;
+inline constexpr Time kLateAfter = 250ms;  // and twice the worst recent round trip
+inline constexpr Time kOutOfTouch = 200ms;
+// A machine's own stall makes no other late, and it knows when others may have found it so.
+static_assert(kLongestStep + kTick < kLateAfter && kOutOfTouch < kLateAfter * 85 / 100 &&
+              2 * (kPingEvery + kTick) <= kOutOfTouch);
+
 // The roll call.
 inline constexpr Time kCallEvery = 200ms;
 inline constexpr Time kAskAroundAfter = 1s;

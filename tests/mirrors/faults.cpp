@@ -77,6 +77,29 @@ CASE(draws_go_on_through_the_loss_of_a_holder) {
   cue("counted", static_cast<double>(total));
 }
 
+// Both writes are saved before anybody takes the first machine for silent.
+CASE(calls_do_not_wait_until_a_silence_is_noticed) {
+  Mirror window;
+  std::vector<int> holders = agree_on_holders();
+  if (me != all_but(holders)[0]) return void(await("written"));
+  std::vector<int> victims;
+  for (const int place : {0, 1}) {
+    sleep_for(0.3);  // nobody is late with a first answer
+    victims.push_back(holders[place]);
+    inject(victims.back(), "freeze");
+    Cell drawn = -1;
+    open_epoch(window);
+    CHECK_MPI(window.draw(0, &drawn));
+    CHECK_MPI(close_epoch(window));
+    CHECK_EQ(drawn, place);
+    holders = await_holders(3, victims);
+    if (holders[1] == me) std::swap(holders[1], holders[2]);
+  }
+  CHECK_EQ(state_of(victims[0]), MPIX_RANK_LIVE);
+  for (const int victim : victims) wake(victim, "freeze");
+  cue("written");
+}
+
 // The new copies get the holder's unsaved ranges and the waiter from a snapshot.
 CASE(a_lock_and_its_queue_outlive_every_first_copy) {
   Mirror window;

@@ -25,6 +25,10 @@ def test_draws_go_on(case, count, fault, place, lock):
     case("draws_go_on_through_the_loss_of_a_holder", **machines(count), **settings)
 
 
+def test_calls_do_not_wait_until_a_silence_is_noticed(case):
+    case("calls_do_not_wait_until_a_silence_is_noticed", **machines(7))
+
+
 @each("on_host", [0, 1])
 @each("fault", ["kill", "crash", "pause", "freeze"])
 def test_a_struck_holder_loses_its_lock(case, fault, on_host):

@@ -58,6 +58,7 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "storm") return storm_plan(random, options.machines, options.trials);
   if (options.scenario == "absences") return absences_plan(random, options.machines);
   if (options.scenario == "exodus") return exodus_plan(random, options.machines);
+  if (options.scenario == "brief-cut") return brief_cut_plan(random, options.machines);
   if (options.scenario == "sponsors-crash") return sponsors_crash_plan(random);
   if (options.scenario == "joins-in-delay") return joins_in_delay_plan(random, options.machines);
   if (options.scenario == "unheard-end") return unheard_end_plan(random, options.machines);
@@ -164,7 +165,7 @@ int main(int argc, char** argv) try {
                                      "silent-start", "overload", "stops"});
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"rush", "attempts", "teams", "unheard-end", "unheard-death"});
-  scenarios.insert(scenarios.end(), {"team-joins", "old-age"});
+  scenarios.insert(scenarios.end(), {"team-joins", "old-age", "brief-cut"});
   scenarios.insert(scenarios.end(), {"full-link", "full-link-loss", "shared-link"});
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");

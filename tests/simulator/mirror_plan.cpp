@@ -2,6 +2,22 @@
 
 namespace tidelock::simulator {
 
+Plan brief_cut_plan(Random& random, std::size_t machines) {
+  Plan plan = quiet_plan(machines);
+  for (MachineEntry& machine : plan.job.machines) machine.slots = 1;
+  Fault outage{.kind = random.pick({Fault::Kind::kCut, Fault::Kind::kCutIn, Fault::Kind::kPause}),
+               .at = random.between(1s, 2s),
+               .duration = random.between(200ms, 1s),
+               .machines = plan.nobody().set(random.below(machines)),
+               .others = plan.nobody()};
+  const Fault crash{.kind = Fault::Kind::kKill,
+                    .at = outage.end() + random.between(0s, 200ms) - 100ms,
+                    .machines = ~outage.machines,
+                    .others = plan.nobody()};
+  plan.faults = {outage, crash};
+  return plan;
+}
+
 void add_mirror_users(Plan& plan, bool amid_single_losses) {
   plan.mirrors = amid_single_losses ? Plan::Saves::kAmidSingleLosses : Plan::Saves::kAmidAnyFaults;
   if (amid_single_losses || plan.ensemble) return;

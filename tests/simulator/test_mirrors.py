@@ -14,6 +14,11 @@ def test_every_history_is_one_of_a_single_machine(mpi, scenario):
         assert figure(output, branch) > 10
 
 
+def test_a_holder_that_was_left_out_unawares_serves_no_old_copy(mpi):
+    output = simulate(mpi, "brief-cut", "--mirrors", "--machines", 3, "--seeds", 100)
+    assert figure(output, "mirrored windows found lost") > 10
+
+
 @pytest.mark.parametrize("machines", [3, 8])
 def test_a_window_outlives_every_machine_that_the_job_started_with(mpi, machines):
     output = simulate(mpi, "storm", "--mirrors", "--machines", machines, "--trials", 16)

@@ -62,7 +62,7 @@ struct MirroredWindows::Parts final : mirror::Host {
     turn->now = context.clock.now();
     now = std::max(now, turn->now.running);
     const Time before = std::exchange(frozen, turn->now.real - turn->now.running);
-    if (frozen - before >= timing::kHarmless) mirrors.woke();
+    if (frozen > before) mirrors.woke(frozen - before);
     if (has_news) {
       std::unique_lock news_lock(news_mutex);
       has_news = false;

@@ -14,6 +14,7 @@ class Absence {
   Absence(const Directory& directory, const Choice& machines)
       : directory_(directory), machines_(machines) {}
 
+  // From a pause, or from being out of touch with a holder.
   void woke(Time now) { woke_at_ = now; }
 
   // Comes before `machines` has the crash. Says whether those that have crashed unheard could have

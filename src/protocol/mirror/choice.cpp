@@ -16,6 +16,10 @@ void Choice::set_health(MachineId machine, const MachineHealth& health) {
   health.slowness ? void(slow_.insert(machine)) : void(slow_.erase(machine));
 }
 
+bool Choice::set_late(MachineId machine, bool is_late) {
+  return is_late ? late_.insert(machine).second : late_.erase(machine) > 0;
+}
+
 MachineState Choice::state(MachineId machine) const {
   return machine < states_.size() ? states_[machine] : MachineState::kLive;
 }
@@ -40,7 +44,7 @@ Choice::Machines Choice::best(std::string_view name, const Machines& present) co
   while (chosen.size() < kCopies) {
     std::optional<MachineId> next;
     for (MachineId id = 0; id < directory_.machines(); ++id) {
-      if (!is_usable(id) || std::ranges::count(chosen, id) > 0) continue;
+      if (!is_usable(id) || late_.contains(id) || std::ranges::count(chosen, id) > 0) continue;
       if (!next || cost(id) < cost(*next)) next = id;
     }
     if (!next) break;
@@ -60,7 +64,7 @@ bool Choice::are_enough(const Machines& holders) const {
   return true;
 }
 
-// Silent holders stay while the others are too few. Nothing is committed meanwhile, so each of them
+// Late holders stay while the others are too few. Nothing is committed meanwhile, so each of them
 // could still take over.
 Choice::Machines Choice::next_holders(const Placement& old, const Machines& ready) const {
   const Machines wanted = best(old.name, ready);
@@ -75,7 +79,7 @@ Choice::Machines Choice::next_holders(const Placement& old, const Machines& read
   }
   if (are_enough(next)) return next;
   std::ranges::copy_if(old.holders, std::back_inserter(next),
-                       [&](MachineId id) { return !is_live(id) && !is_final(state(id)); });
+                       [&](MachineId id) { return !is_prompt(id) && !is_final(state(id)); });
   return next;
 }
 

@@ -17,17 +17,20 @@ class Choice {
 
   void set_state(MachineId machine, MachineState state);
   void set_health(MachineId machine, const MachineHealth& health);
+  // See Pings. Returns whether that is news.
+  bool set_late(MachineId machine, bool is_late);
   MachineState state(MachineId machine) const;
   bool is_live(MachineId machine) const { return state(machine) == MachineState::kLive; }
+  bool is_prompt(MachineId machine) const { return is_live(machine) && !late_.contains(machine); }
   bool is_draining(MachineId machine) const { return draining_.contains(machine); }
   bool is_lowest_live(MachineId machine) const;
 
-  // The best live machines, each in another failure domain if there are enough. Those of `present`
-  // are preferred, in their order.
+  // The best prompt machines, each in another failure domain if there are enough. Those of
+  // `present` are preferred, in their order.
   Machines best(std::string_view name, const Machines& present) const;
   // Whether what these hold outlives any one machine and domain, as far as the job allows.
   bool are_enough(const Machines& holders) const;
-  // The holders that should follow `old`, given the live machines that have all commits.
+  // The holders that should follow `old`, given the prompt machines that have all commits.
   Machines next_holders(const Placement& old, const Machines& ready) const;
 
  private:
@@ -38,6 +41,7 @@ class Choice {
   std::vector<MachineState> states_;  // any later machine is live
   std::set<MachineId> draining_;
   std::set<MachineId> slow_;
+  std::set<MachineId> late_;
 };
 
 }  // namespace tidelock::protocol::mirror

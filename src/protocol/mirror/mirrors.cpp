@@ -7,6 +7,7 @@ Mirrors::Mirrors(const Directory& directory, MachineId self, Host& host, const T
     : directory_(directory),
       self_(self),
       host_(host),
+      pings_(*this, machines_, now),
       around_{host,
               *this,
               machines_,
@@ -61,10 +62,15 @@ void Mirrors::user_changed(Rank rank, wire::Condition condition) {
 }
 
 void Mirrors::receive(MachineId from, const wire::Record& note) {
-  if (note.header.source >= windows_.size() || is_out_) return;
+  if (is_out_) return;
+  const Note kind{note.header.destination};
+  if (kind == Note::kPing || kind == Note::kPong) {
+    is_review_due_ |= pings_.receive(from, kind);
+    return;
+  }
+  if (note.header.source >= windows_.size()) return;
   Window& window = windows_[note.header.source];
   if (!window.is_held() || note.as<Reign>() != window.reign) return;
-  const Note kind{note.header.destination};
   mark(window);
   if (kind == Note::kAnswers) {
     if (window.sender) window.sender->receive(note.body);
@@ -82,16 +88,30 @@ void Mirrors::receive(MachineId from, const wire::Record& note) {
   }
 }
 
+void Mirrors::watch_partners(const Window& window) {
+  if (!window.copy) return;
+  const std::vector<MachineId>& holders = window.placement.holders;
+  if (holders.front() != self_) return pings_.watch(holders.front());
+  for (const MachineId machine : std::span(holders).subspan(1)) pings_.watch(machine);
+  for (const MachineId machine : window.copy->replica.recruits()) pings_.watch(machine);
+}
+
 void Mirrors::tick() {
   if (is_out_) return;
   for (const Id id : in_use_) {
     Window& window = windows_[id];
     if (window.sender && window.sender->tick()) mark(window);
+    watch_partners(window);
+    if (window.deposed_at && around_.now - *window.deposed_at >= timing::kHarmless) {
+      window.deposed_at.reset();
+      review(window);
+    }
     if (!window.copy || !window.copy->sequencer) continue;
     window.copy->sequencer->tick();
     if (!window.copy->replica.recruits().empty()) review(window);
     mark(window);
   }
+  is_review_due_ |= pings_.tick();
 }
 
 void Mirrors::flush() {

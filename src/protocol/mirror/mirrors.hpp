@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/mirror/absence.hpp"
+#include "protocol/mirror/pings.hpp"
 #include "protocol/mirror/sender.hpp"
 #include "protocol/mirror/sequencer.hpp"
 #include "wire/mirror.hpp"
@@ -18,7 +19,7 @@ class Mirrors final : Post {
   void placed(const Placement& placement);
   void machine_changed(MachineId machine, MachineState state);
   void health_changed(MachineId machine, const MachineHealth& health);
-  void woke() { absence_.woke(around_.now); }
+  void woke(Time slept);
   void machine_joined() { is_review_due_ = true; }
 
   // These two return false if no rank may send the record.
@@ -63,9 +64,10 @@ class Mirrors final : Post {
     Id id = 0;
     Placement placement;
     Reign reign = 0;
-    bool is_at_risk = false;    // it has lost a copy, which is yet to be made again
-    bool may_be_stale = false;  // its copy here: see Absence
-    bool is_due = false;        // for a flush
+    bool is_at_risk = false;         // it has lost a copy, which is yet to be made again
+    bool may_be_stale = false;       // its copy here: see Absence
+    std::optional<Time> deposed_at;  // as the host, not long ago
+    bool is_due = false;             // for a flush
     std::unique_ptr<Sender> sender;
     std::unique_ptr<Copy> copy;
   };
@@ -84,6 +86,7 @@ class Mirrors final : Post {
   Window* find(std::string_view name);
   Window* find(Rank target);
   void mark(Window& window);
+  void watch_partners(const Window& window);
 
   // moves.cpp
   void follow(Window& window, const Placement& next);
@@ -113,6 +116,7 @@ class Mirrors final : Post {
   Host& host_;
   Choice machines_{directory_};
   Absence absence_{directory_, machines_};
+  Pings pings_;
   Budget snapshots_;
   Budget images_;
   const Sequencer::Surroundings around_;

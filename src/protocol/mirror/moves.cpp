@@ -1,12 +1,18 @@
 // How a window's copies move. Its host asks for each new placement, or else the first holder that
-// lives. They act on a mere silence, since a mistake costs only a copy.
+// lives. They act on a late answer, since a mistake costs only a copy.
 #include "protocol/mirror/mirrors.hpp"
 
 namespace tidelock::protocol::mirror {
 
 using Fate = Placement::Fate;
 
+void Mirrors::woke(Time slept) {
+  pings_.woke();
+  if (slept >= timing::kHarmless) absence_.woke(around_.now);
+}
+
 void Mirrors::machine_changed(MachineId machine, MachineState state) {
+  if (state == MachineState::kCrashed && pings_.is_out_of_touch()) absence_.woke(around_.now);
   if (state == MachineState::kCrashed && absence_.may_have_missed_views(machine, around_.now)) {
     for (const Id id : in_use_) windows_[id].may_be_stale = windows_[id].is_held_by(self_);
   }
@@ -40,13 +46,14 @@ void Mirrors::follow(Window& window, const Placement& next) {
   if (!window.is_held()) return end(window);
   const bool is_new_reign = old.holders.empty() || old.holders.front() != next.holders.front();
   if (is_new_reign) window.reign = next.version;
+  if (is_new_reign && was_holder && old.holders.front() == self_) window.deposed_at = around_.now;
   if (next.holders.front() != self_) window.may_be_stale = false;  // that host vouches for it
   if (window.sender) window.sender->follow(next.holders.front(), window.reign);
   mark(window);
   if (next.holders.front() == self_) announce(window);
 
   const auto is_lost = [&](MachineId id) {
-    return !machines_.is_live(id) && machines_.state(id) != MachineState::kRetired;
+    return !machines_.is_prompt(id) && machines_.state(id) != MachineState::kRetired;
   };
   if (std::ranges::any_of(old.holders, is_lost) && !std::exchange(window.is_at_risk, true) &&
       next.holders.front() == self_) {
@@ -116,8 +123,10 @@ void Mirrors::review(Window& window) {
     next = review_as_host(window);
   } else if (window.is_held_by(self_)) {
     Choice::Machines live = now.holders;
-    std::erase_if(live, [&](MachineId id) { return id != self_ && !machines_.is_live(id); });
-    if (live.front() == self_) next = machines_.next_holders(now, live);
+    std::erase_if(live, [&](MachineId id) { return id != self_ && !machines_.is_prompt(id); });
+    // Two that cannot reach each other would take turns, and neither have time to make a copy.
+    const bool defers = window.deposed_at && !is_gone(now.holders.front());
+    if (live.front() == self_ && !defers) next = machines_.next_holders(now, live);
   } else if (std::ranges::all_of(now.holders, is_gone) &&
              (window.sender || machines_.is_lowest_live(self_))) {
     next.emplace();  // unless a placement that has yet to come here says otherwise
@@ -146,7 +155,7 @@ std::optional<Choice::Machines> Mirrors::review_as_host(Window& window) {
   Choice::Machines ready = now.holders;
   std::ranges::copy_if(replica.recruits(), std::back_inserter(ready),
                        [&](MachineId id) { return replica.has_caught_up(id); });
-  std::erase_if(ready, [&](MachineId id) { return id != self_ && !machines_.is_live(id); });
+  std::erase_if(ready, [&](MachineId id) { return id != self_ && !machines_.is_prompt(id); });
 
   const Choice::Machines next = machines_.next_holders(now, ready);
   for (const MachineId machine : next) {

@@ -25,7 +25,9 @@ enum class Note : std::uint32_t {
   kHeld,
   kDismissal,
   kRequests,
-  kAnswers
+  kAnswers,
+  kPing,  // these two are about no thing, and count in any reign
+  kPong,
 };
 
 // No record of a rank's is longer, so that a batch can hold any.
@@ -74,6 +76,16 @@ struct Held {
 struct Dismissal {
   static constexpr Note kNote = Note::kDismissal;
   Reign reign = 0;
+};
+
+struct Ping {
+  static constexpr Note kNote = Note::kPing;
+  Reign unused = 0;
+};
+
+struct Pong {
+  static constexpr Note kNote = Note::kPong;
+  Reign unused = 0;
 };
 
 // To a window's host, followed by records of the sender's ranks.
