@@ -16,7 +16,7 @@ static_assert(std::endian::native == std::endian::little);
 
 constexpr std::size_t kWord = sizeof(Word);
 constexpr std::size_t kLanes = 4;
-constexpr std::size_t kBlocksAhead = 8;  // the versions are cold, since a whole step has passed
+constexpr std::size_t kBlocksAhead = 24;  // the versions are cold, since a whole step has passed
 
 using Lanes [[gnu::vector_size(kLanes * kWord)]] = Word;
 
@@ -51,25 +51,29 @@ bool Trend::pass(Code code) {
   std::array<std::size_t, kVersions> by_age{};  // from the oldest
   for (std::size_t i = 0; i < kVersions; ++i) by_age[i] = (versions_ + i) % kVersions;
   ++versions_;
-  return with_widest_vectors(
-      [ by_age, is_first, code, blocks = std::span(blocks_) ]() __attribute__((always_inline)) {
-        for (std::size_t at = 0; at < blocks.size(); ++at) {
-          for (const Line& line : blocks[std::min(at + kBlocksAhead, blocks.size() - 1)].lines)
-            __builtin_prefetch(&line);
-          auto& lines = blocks[at].lines;
-          const auto version = [&](std::size_t i) __attribute__((always_inline)) {
-            return Words::at(&lines[by_age[i]]);
-          };
-          const Words inner = version(3) - version(2);
-          const Words fifth = version(4) - version(1) - inner - inner;
-          const Words guesses = version(0) + fifth + Words{fifth.low << 2, fifth.high << 2};
-          Words words;
-          if (!code(at, guesses, words)) return false;
-          words.put(&lines[by_age[0]]);
-          for (std::size_t i = 1; is_first && i < kVersions; ++i) words.put(&lines[i]);
-        }
-        return true;
-      });
+  const auto fetch = [](const Block& block) __attribute__((always_inline)) {
+    for (const Line& line : block.lines) __builtin_prefetch(&line);
+  };
+  for (const Block& block : std::span(blocks_).first(std::min(kBlocksAhead, blocks_.size())))
+    fetch(block);
+  return with_widest_vectors([ by_age, is_first, code, fetch,
+                               blocks = std::span(blocks_) ]() __attribute__((always_inline)) {
+    for (std::size_t at = 0; at < blocks.size(); ++at) {
+      if (at + kBlocksAhead < blocks.size()) fetch(blocks[at + kBlocksAhead]);
+      auto& lines = blocks[at].lines;
+      const auto version = [&](std::size_t i) __attribute__((always_inline)) {
+        return Words::at(&lines[by_age[i]]);
+      };
+      const Words inner = version(3) - version(2);
+      const Words fifth = version(4) - version(1) - inner - inner;
+      const Words guesses = version(0) + fifth + Words{fifth.low << 2, fifth.high << 2};
+      Words words;
+      if (!code(at, guesses, words)) return false;
+      words.put(&lines[by_age[0]]);
+      for (std::size_t i = 1; is_first && i < kVersions; ++i) words.put(&lines[i]);
+    }
+    return true;
+  });
 }
 
 void Trend::encode(Bytes plain, Buffer& coded) {

@@ -35,13 +35,16 @@ wire::Record recoded(wire::Record record, SharedLink& shared, Turn& turn) {
     record.body = code.view();
     return record;
   };
-  if (shared.sent.encode(record, squeezer, !shared.link->peer_is_full(), turn.now.running, code))
-    return coded_as(Kind::kSeriesOperation);
-  if (!squeezer.should_try(bytes)) return record;
-  const bool shrinks = squeeze(record.body, code);
-  squeezer.note_try(bytes, shrinks ? code.size() : bytes);
+  // The code in space goes first, since it reads no cold memory.
+  const bool is_tried = squeezer.should_try(bytes);
+  const bool shrinks = is_tried && squeeze(record.body, code);
+  const bool is_in_series =
+      (!shrinks || 2 * code.size() > bytes) &&
+      shared.sent.encode(record, squeezer, !shared.link->peer_is_full(), turn.now.running, code);
+  if (is_tried) squeezer.note_try(bytes, shrinks && !is_in_series ? code.size() : bytes);
+  if (is_in_series) return coded_as(Kind::kSeriesOperation);
   if (shrinks) return coded_as(Kind::kSqueezedOperation);
-  point("operation_left_plain");
+  if (is_tried) point("operation_left_plain");
   return record;
 }
 

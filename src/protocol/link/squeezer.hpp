@@ -39,7 +39,7 @@ class Squeezer {
     wants_rate_ = true;
     return earlier_rate_ != 0 && pays(1, 1);
   }
-  // For an operation that belongs to no series.
+  // The code in space.
   bool should_try(std::size_t bytes) {
     if (bytes < kLeastBytes || !is_path_slow()) return false;
     if (pause_ == 0) return true;
