@@ -1,6 +1,7 @@
 // The halo exchange: each rank locks its neighbours' windows, and puts a strip for each field.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -16,13 +17,19 @@ class Halo {
  public:
   // These two are collective over the group.
   Halo(const Options& options, const Coast& coast, const Group& group, Tally& tally);
-  ~Halo() { MPI_Win_free(&window_.win); }
+  ~Halo();
   Halo(const Halo&) = delete;
   Halo& operator=(const Halo&) = delete;
 
   // Returns this rank's tile of the member. The whole group must be through with the last one.
   int begin(int member);
-  void exchange(Tile& tile, int step);
+  // Returns with this step's strips saved, or with late unlocks only the last step's. Until a
+  // step's are, this rank must not wait for the whole group, since a neighbour may need them
+  // written again.
+  void send(const Tile& tile, int step);
+  void receive(Tile& tile);
+  bool unlocks_late() const { return unlocks_late_; }
+  void end() { collect(mail()); }  // after a member's last step
 
  private:
   // It leads each strip. Zeros mean that none has been written, or that a repair has erased it.
@@ -31,19 +38,37 @@ class Halo {
     std::int64_t step;
   };
   static constexpr std::size_t kStampDoubles = sizeof(Stamp) / sizeof(double);
+  static constexpr int kSideCount = std::size(kSides);
 
   struct Neighbour {
     Side side;
     int rank;
-    std::vector<std::vector<double>> strips;  // for it, by field
+  };
+  // Where the even or the odd steps' strips go, and this rank's latest epochs there.
+  struct Mail {
+    Window window;
+    char* base = nullptr;
+    std::size_t start = 0;
+    MPI_Count writes_seen = 0;
+    std::array<std::vector<std::vector<double>>, kSideCount> strips;  // by side and field
+    int first_field = 0;
+    int end_field = 0;  // the same, unless epochs are open
+    double started = 0;
+    std::array<int, kSideCount> errors{};
   };
 
-  std::size_t slot(int side, int field) const;
-  void put(const Neighbour& to, int first_field, int end_field) const;
-  void send(int first_field, int end_field);
+  Mail& mail() { return mails_[stamp_.step % 2]; }
+  void open(Mail& mail, std::size_t bytes, MPI_Info info);
+  std::size_t slot(const Mail& mail, int side, int field) const {
+    return mail.start + side * offsets_.back() + offsets_[field];
+  }
+  void put(const Mail& mail, const Neighbour& to) const;
+  void post(Mail& mail);
+  bool has_failed(const Mail& mail) const;
+  void confirm(Mail& mail);
+  void collect(Mail& mail);
   bool find_late();
-  void await(std::span<const int> origins);
-  void receive(Tile& tile);
+  void await(Mail& mail, std::span<const int> origins);
 
   const Options& options_;
   const Group& group_;
@@ -51,12 +76,11 @@ class Halo {
   const Tiling tiling_;
   const int fields_;
   std::vector<std::size_t> offsets_{0};  // of each field's strip among a side's, and of their end
-  Window window_;
-  char* base_ = nullptr;
+  std::array<Mail, 2> mails_;
+  bool unlocks_late_ = false;
   std::vector<Neighbour> neighbours_;
   Stamp stamp_{};
   std::vector<int> late_;
-  [[maybe_unused]] MPI_Count writes_seen_ = 0;
 };
 
 }  // namespace ensemble

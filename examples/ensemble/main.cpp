@@ -55,15 +55,19 @@ class Ensemble {
       say(fmt::format("member {} resumes from its checkpoint at step {}", member, step));
     tally_.begin(step, options_.job_rank);
 
+    const int first_step = step;
     for (double last = now(); step < coast_.steps;) {
       faults::at(faults::kStep);
-      halo_.exchange(tile, step);
+      halo_.send(tile, step);
+      if (halo_.unlocks_late() && step > first_step) state.offer(group_.comm, step);
+      halo_.receive(tile);
       tile.advance(step++);
       options_.sleep();
       const double before = std::exchange(last, now());
       tally_.count_step(step, coast_.steps, last - before);
-      if (step < coast_.steps) state.offer(group_.comm, step);
+      if (!halo_.unlocks_late() && step < coast_.steps) state.offer(group_.comm, step);
     }
+    halo_.end();
     faults::at(faults::kHandIn);
     return tally_.combine(group_.comm, tile.result());
   }

@@ -45,9 +45,11 @@ wire::Pacing pacing_for(const Directory& directory, std::size_t host_processes) 
   const std::size_t host_ranks = host_processes - (one_host ? directory.machines() : 1);
   const bool crowded = host_ranks > cores;
   if (one_host) return {.crowded = crowded, .poll_for = 3ms};
+  const bool is_sparse = host_ranks < Rounds::kLeastRanks * cores;
   // On its only core, a machine that polls delays what it waits for.
-  if (crowded && cores == 1) return {.crowded = true, .has_one_core = true};
-  return {.crowded = crowded, .poll_for = 200us};
+  if (crowded && cores == 1)
+    return {.crowded = true, .has_one_core = true, .takes_late_unlocks = is_sparse};
+  return {.crowded = crowded, .takes_late_unlocks = is_sparse, .poll_for = 200us};
 }
 
 // Of a rank that has no port.

@@ -109,7 +109,8 @@ struct Sync {
   EpochId epoch = 0;
   Ticket ticket = 0;
   Purpose purpose{};
-  std::uint32_t excused = 0;  // the epoch's rejections that this call will not fail for
+  std::uint32_t excused : 31 = 0;      // the epoch's rejections that this call will not fail for
+  std::uint32_t is_unhurried : 1 = 0;  // an unlock whose success may wait for other records
 };
 
 // The flush with this ticket is returning success.

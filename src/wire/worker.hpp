@@ -14,6 +14,8 @@ inline constexpr std::size_t kMostWorkers = 1024;
 struct Pacing {
   bool crowded = false;       // the ranks outnumber the cores
   bool has_one_core = false;  // for several ranks, whose job has other hosts
+  // The job has other hosts, and too few ranks share a core to run it in rounds.
+  bool takes_late_unlocks = false;
   Time poll_for{};
 };
 

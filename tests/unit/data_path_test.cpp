@@ -220,6 +220,38 @@ TEST_F(DataPathTest, AConfirmThatAnotherThreadDrainsAfterARevocationSavesNothing
   EXPECT_EQ(here.lock_events.front().bytes, word.size());
 }
 
+TEST_F(DataPathTest, AnUnhurriedAnswerLeavesWithOtherRecordsOrInATick) {
+  struct Plain final : Memory {
+    Plain() : Memory(nullptr) {}
+  };
+  here.data.ranks().with_server(here.turn, 0, [](Server& server) {
+    server.expose(0, {.window = 1}, std::make_unique<Plain>());
+  });
+  const auto is_answered_at_once = [&](wire::EpochId epoch, bool is_unhurried) {
+    there.outboxes[kEach].post(kEach, 0,
+                               wire::Lock{.epoch = epoch, .window = 1, .waives_question = 1});
+    there.outboxes[kEach].post(kEach, 0,
+                               wire::Sync{epoch, 1, wire::Purpose::kUnlock, 0, is_unhurried});
+    there.send_messages(kEach, 0, 0);
+    there.delivered = {};
+    step();
+    step();
+    return there.delivered[0] == 1;
+  };
+  EXPECT_TRUE(is_answered_at_once(1, false));
+
+  EXPECT_FALSE(is_answered_at_once(2, true));
+  here.send_messages(1, 1, 8);
+  EXPECT_EQ(here.frames_under_way(), 1);
+  step();
+  EXPECT_EQ(there.delivered[0], 1);
+
+  EXPECT_FALSE(is_answered_at_once(3, true));
+  looks_in(1);
+  step();
+  EXPECT_EQ(there.delivered[0], 1);
+}
+
 TEST_F(DataPathTest, ADeadRankIsOwedNothingThatOthersSentAfterIt) {
   const auto notices = here.data.origins().tell_targets(here.turn, 0, wire::Condition::kFailed);
   here.data.flush(here.turn);

@@ -67,6 +67,7 @@ void Win_await_origins(MPI_Win win, int count, const int* origins, MPI_Count* ev
   const auto bit_of = std::bind_front(wire::bit_of_origin, comm->context);
   wire::OriginBits named = 0;
   for (const Rank rank : ranks) named |= bit_of(rank);
+  const bool awaits_answers = named == 0 || !rma::windows.get(win).has_late_unlocks;
   const auto since = static_cast<std::uint64_t>(*events);
   port::await_grants();
   port::poll();
@@ -84,8 +85,9 @@ void Win_await_origins(MPI_Win win, int count, const int* origins, MPI_Count* ev
       }
     }
     const rma::Unlocks unlocks(rma::windows.get(win));
+    const std::size_t answers = awaits_answers ? unlocks.unanswered.size() : 0;
     const bool has_news = seen.silent(wire::kAllOrigins, since) == 0;
-    if ((silent == 0 && unlocks.unanswered.empty()) || has_news || unlocks.has_failure ||
+    if ((silent == 0 && answers == 0) || has_news || unlocks.has_failure ||
         (seen.count > since && read_clock() - began >= rma::kOtherWritesWait)) {
       *events = static_cast<MPI_Count>(seen.count);
       return;
@@ -103,7 +105,7 @@ void Win_await_origins(MPI_Win win, int count, const int* origins, MPI_Count* ev
     if (!unlocks.unanswered.empty() && rma::keeps_others_waiting()) {
       port::wait();
     } else {
-      port::wait_for_origins(silent, unlocks.unanswered.size());
+      port::wait_for_origins(silent, answers);
     }
   }
 }

@@ -222,14 +222,17 @@ void Access::await_calls() {
   port::wait_until([&] { return calls_under_way_ == 0; });
 }
 
-void Access::sync(Purpose purpose) {
+void Access::sync(Purpose purpose, bool is_unhurried) {
   if (would_split_a_call(purpose)) [[unlikely]] {
     const wire::EpochId meant = id();
     await_calls();
     if (id() != meant) return;  // another thread has ended it, and begun the next
   }
   if (gate) announce();
-  if (const auto record = epoch.sync(purpose, this_thread())) port::post(peer, *record);
+  if (auto record = epoch.sync(purpose, this_thread())) {
+    record->is_unhurried = is_unhurried ? 1 : 0;
+    port::post(peer, *record);
+  }
 }
 
 void Access::watch(RequestPtr request, std::uint64_t rejected) {

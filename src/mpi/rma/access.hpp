@@ -195,7 +195,7 @@ class Access {
   }
 
   // Sends a sync, without hurry, unless the epoch is over. It may wait: see UnderWay.
-  void sync(wire::Purpose purpose);
+  void sync(wire::Purpose purpose, bool is_unhurried = false);
   // Sends one, and returns once it is acknowledged or the epoch is over.
   void reach(wire::Purpose purpose) { Completion(*this, purpose).await(); }
   // Completes this target's operations, and throws their error. An unlock needs close() as well.

@@ -277,7 +277,7 @@ void Win_unlock_begin(int rank, MPI_Win win) {
   access.note_begun_unlock();
   if (is_complete) return;
   if (access.is_old()) access.reach(Purpose::kProgress);
-  access.sync(Purpose::kUnlock);
+  access.sync(Purpose::kUnlock, window.has_late_unlocks);
   mpi::port::hurry();
 }
 

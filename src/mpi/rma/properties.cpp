@@ -1,6 +1,7 @@
 // What a program can ask of a window, or set on it, without communication.
 #include "mpi/binding/api.hpp"
 #include "mpi/core/strings.hpp"
+#include "mpi/port/channel.hpp"
 #include "mpi/rma/window.hpp"
 
 namespace tidelock::mpi::rma {
@@ -12,6 +13,9 @@ constexpr std::string_view kNoOutsideNews = "mpix_assert_no_outside_news";
 // Lets the epochs on several targets share their round trips. It is off by default because a
 // program may rely on the order of its locks. See the same entry.
 constexpr std::string_view kIndependentEpochs = "mpix_assert_independent_epochs";
+// Lets the answer to a begun unlock ride on a later packet. It is off by default because a program
+// that waits for that answer at once could wait for 40 ms. See journal/late-unlocks.md.
+constexpr std::string_view kLateUnlocks = "mpix_late_unlocks";
 
 void check_boolean(const Info& hints, std::string_view key) {
   const std::string_view value = hints.get(key).value_or("false");
@@ -25,6 +29,7 @@ void check_boolean(const Info& hints, std::string_view key) {
 void adopt_hints(Window& window, const Info& hints) {
   check_boolean(hints, kNoOutsideNews);
   check_boolean(hints, kIndependentEpochs);
+  check_boolean(hints, kLateUnlocks);
   static constexpr std::pair<std::string_view, std::string_view> kDefaults[] = {
       {"no_locks", "false"},
       {"accumulate_ordering", "rar,raw,war,waw"},
@@ -34,12 +39,15 @@ void adopt_hints(Window& window, const Info& hints) {
       {"same_disp_unit", "false"},
       {"alloc_shared_noncontig", "false"},
       {kNoOutsideNews, "false"},
-      {kIndependentEpochs, "false"}};
+      {kIndependentEpochs, "false"},
+      {kLateUnlocks, "false"}};
   for (const auto& [key, initial] : kDefaults) {
     const std::string value(hints.get(key).value_or(window.hints.get(key).value_or(initial)));
     window.hints.set(key, value);
   }
   window.has_independent_epochs = window.hints.is_true(kIndependentEpochs);
+  if (!port::channel.page->pacing.takes_late_unlocks) window.hints.set(kLateUnlocks, "false");
+  window.has_late_unlocks = window.hints.is_true(kLateUnlocks);
   window.has_no_outside_news = window.hints.is_true(kNoOutsideNews);
   for (auto& [target, access] : window.accesses)
     access.set_outside_news(!window.has_no_outside_news);

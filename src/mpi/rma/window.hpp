@@ -121,6 +121,7 @@ struct Window {
   // What the hints assert.
   bool has_no_outside_news = false;
   bool has_independent_epochs = false;
+  bool has_late_unlocks = false;
 };
 
 inline auto& windows = *new HandleTable<MPI_Win, Window>(MPI_WIN_NULL, MPI_ERR_WIN, "window");

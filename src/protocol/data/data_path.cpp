@@ -110,7 +110,9 @@ void DataPath::tick_link(Turn& turn, SharedLink& shared) {
   backlogs_.measure(shared);
   const bool overdue = link.out.release_overdue(turn.now.running - timing::kDatagramOverdue) ||
                        link.repeater.tick(link.out, turn.now.running);
-  const bool owes_frame = link.frame_due() && !shared.is_gathering(turn.now);
+  const bool owes_answers =
+      shared.unhurried_since && turn.now.running - *shared.unhurried_since >= timing::kTick;
+  const bool owes_frame = (link.frame_due() || owes_answers) && !shared.is_gathering(turn.now);
   if (relays_.reroute(shared, turn.now) || overdue || owes_frame || shared.route.batch_kept) {
     shared.mark(turn);
   }

@@ -29,6 +29,7 @@ void transmit(SharedLink& shared, const Turn& turn, const EndLog& ends, Relays& 
   const std::lock_guard lock(shared.mutex);
   shared.to_flush = nullptr;
   shared.is_pressed = false;
+  shared.unhurried_since.reset();
   if (!shared.link) return;
   if (Relays::keeps_batch_back(shared, now)) return;
   shared.link->set_load(turn.is_behind, shared.received.is_full());

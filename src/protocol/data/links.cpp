@@ -1,5 +1,7 @@
 #include "protocol/data/links.hpp"
 
+#include "base/point.hpp"
+
 namespace tidelock::protocol::data {
 namespace {
 
@@ -18,7 +20,7 @@ bool needs_ticks(SharedLink* shared) {
   const Link& link = *shared->link;
   return link.stalled_since() || link.stuck_since() || link.frame_due() || link.in.holding() ||
          link.out.waiting_since() || link.out.has_unsent() || link.announces_crowd() ||
-         shared->route.batch_kept || shared->route.relay;
+         shared->route.batch_kept || shared->route.relay || shared->unhurried_since;
 }
 
 }  // namespace
@@ -157,11 +159,16 @@ void Links::resume(Turn& turn, LinkId id, bool lost) {
   shared->mark(turn);
 }
 
-std::byte* Links::append(Turn& turn, LinkId id, const wire::Header& header) {
+std::byte* Links::append(Turn& turn, LinkId id, const wire::Header& header, Haste haste) {
   if (SharedLink* shared = open(id)) {
     turn.start_writing(shared->mutex);
     if (shared->link) {
-      shared->mark(turn);
+      if (haste == Haste::kInThisTurn) {
+        shared->mark(turn);
+      } else {
+        point("answer_waits_for_others");
+        if (!shared->unhurried_since) shared->unhurried_since = turn.now.running;
+      }
       shared->is_pressed |= !wire::is_reply(header.kind);
       return append_to(*shared, header, turn.now);
     }

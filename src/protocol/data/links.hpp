@@ -9,6 +9,11 @@ namespace tidelock::protocol::data {
 
 class Links {
  public:
+  enum class Haste {
+    kInThisTurn,
+    kWithOthers,  // or else in the second tick from now
+  };
+
   // The local ranks' traffic to each other machine is spread over up to `links_per_peer` links.
   Links(const Context& context, EndLog& ends, std::size_t links_per_peer);
 
@@ -68,7 +73,7 @@ class Links {
   void resume(Turn& turn, LinkId id, bool lost);
 
   // Space for a record's body. It is this thread's until it next takes or drops a lock.
-  std::byte* append(Turn& turn, LinkId id, const wire::Header& header);
+  std::byte* append(Turn& turn, LinkId id, const wire::Header& header, Haste haste = {});
   // The same for an open link whose state is locked.
   std::byte* append_to(SharedLink& shared, const wire::Header& header, Now now) {
     ends_.bring_up_to_date(shared, now);

@@ -37,6 +37,10 @@ std::byte* LocalRank::send(const wire::Header& header) {
   return support.router.send(*turn, header);
 }
 
+std::byte* LocalRank::send_unhurried(const wire::Header& header) {
+  return support.router.send(*turn, header, Links::Haste::kWithOthers);
+}
+
 bool LocalRank::has_room(Rank origin, std::uint64_t& place) {
   return support.backlogs.has_room(*turn, origin, rank, place);
 }

@@ -29,6 +29,7 @@ struct LocalRank final : Server::Host {
             Aliases& its_aliases, Rank id);
 
   std::byte* send(const wire::Header& header) override;
+  std::byte* send_unhurried(const wire::Header& header) override;
   bool has_room(Rank origin, std::uint64_t& place) override;
   bool leased(Rank origin) override;
   bool is_dying(Rank origin) override {

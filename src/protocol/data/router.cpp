@@ -31,12 +31,12 @@ void Router::accept(Turn& turn, const wire::Record& record, Server::Arrival arri
   }
 }
 
-std::byte* Router::send(Turn& turn, const wire::Header& header) {
+std::byte* Router::send(Turn& turn, const wire::Header& header, Links::Haste haste) {
   if (!context_.is_local(header.destination)) {
     const LinkId id = is_from_origin(header.kind)
                           ? links_.between(header.source, header.destination)
                           : links_.between(header.destination, header.source);
-    return links_.append(turn, id, header);
+    return links_.append(turn, id, header, haste);
   }
   if (!wire::is_request(header.kind) && handlers_.for_rank.find(header.kind) == nullptr) {
     return ranks_.deliver(turn, header);

@@ -16,7 +16,7 @@ class Router {
   // Acts on a record for one of this machine's ranks.
   void accept(Turn& turn, const wire::Record& record, Server::Arrival arrival);
   // Space for a record's body. It is this thread's until it next takes or drops a lock.
-  std::byte* send(Turn& turn, const wire::Header& header);
+  std::byte* send(Turn& turn, const wire::Header& header, Links::Haste haste = {});
   // From the engine to one of its own ranks.
   template <wire::Plain Body>
   void tell(Turn& turn, Rank rank, const Body& body) {

@@ -60,6 +60,7 @@ struct SharedLink {
   const Turn* to_flush = nullptr;               // a turn that will
   Time gathers_until{};
   bool is_pressed = false;  // it has records of the engine's own, which wait for no beat
+  std::optional<Time> unhurried_since;  // it has answers that no turn is bound to send
   Route route;
   Fifo<Rank> line;                 // local ranks that found it congested
   std::uint64_t line_paid_at = 0;  // the bytes acknowledged when the line last moved

@@ -385,7 +385,9 @@ bool Server::synchronize(Epoch& epoch, const wire::Sync& sync) {
     ack.exclusive_until = exclusive_until(*epoch.target);
   }
   if (epoch.exclusive()) epoch.target->exclusive_until = host_.lease_time();
-  reply(epoch.target->rank, epoch.origin, ack);
+  const wire::Header header = wire::header_for<wire::Ack>(epoch.target->rank, epoch.origin);
+  const bool may_wait = sync.is_unhurried != 0 && !kept && rejected == 0;
+  wire::put(may_wait ? host_.send_unhurried(header) : host_.send(header), ack);
   if (kept) {
     unlock(epoch);
     if (may_succeed) epoch.writer.acknowledge(sync.ticket);

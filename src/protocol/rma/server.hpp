@@ -36,6 +36,8 @@ class Server {
     // Whether a local origin's process is ending. origin_changed() then follows.
     virtual bool is_dying(Rank /*origin*/) { return false; }
     virtual Aliases& aliases() = 0;
+    // As send(), for an answer that may wait a little for other records to share its packet.
+    virtual std::byte* send_unhurried(const wire::Header& header) { return send(header); }
 
    protected:
     ~Host() = default;
