@@ -31,3 +31,13 @@ def test_delegation(mpi, case, window, machines):
     words = [*case.split(), f"window={window}", "threads=serialized"]
     result = mpi.run("create/delegations", *words, machines=machines, options=["--bind-to", "none"])
     assert passed(result) == ([0] if case.startswith("report") else [0, 1])
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("window", ["create", "dynamic"])
+@pytest.mark.parametrize("case", cases_of("create/rows"))
+def test_row(mpi, case, window, machines):
+    result = mpi.run(
+        "create/rows", case, f"window={window}", "threads=serialized", machines=machines
+    )
+    assert passed(result) == ([0] if case.startswith("report") else [0, 1])

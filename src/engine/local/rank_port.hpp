@@ -74,6 +74,7 @@ class RankPort final : public protocol::Outbox {
   // The outbox.
   wire::Record refresh() override;
   wire::Record pop(const wire::Record& read) override;
+  Bytes following(const wire::Record& read) const override { return outbox_.behind(read); }
   void release() override;
   void close() override {
     closed_ = true;

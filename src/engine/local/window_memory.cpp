@@ -7,7 +7,6 @@
 #include <climits>
 #include <utility>
 
-#include "base/clock.hpp"
 #include "base/memory_limits.hpp"
 #include "base/proc.hpp"
 #include "data/strided.hpp"
@@ -20,14 +19,9 @@ namespace {
 constexpr std::size_t kWidestGap = 2048;
 
 // Costs, in units of what a system call takes for one more block.
-constexpr Time kUnit = 500ns;
 constexpr std::int64_t kPerCall = 3;
 constexpr std::int64_t kToReachOwner = 24;
-constexpr std::int64_t kLongRow = 96;         // of short copies, which is likely to go on
-constexpr std::int64_t kRest = 512;           // for short copies, after one was delegated at a loss
 constexpr std::int64_t kBytesPerUnit = 4096;  // of the second copy that a delegation needs
-// The owner is still there for a copy that follows another so soon.
-constexpr Time kInARow = 2us;
 // After so many by system calls, the owner may have come into MPI.
 constexpr std::int64_t kBlocksPerLook = 128;
 
@@ -232,21 +226,10 @@ std::unique_ptr<protocol::GateSite> ProcessMemory::make_gate() {
 ProcessMemory::Moved ProcessMemory::copy(std::span<const Run> runs, std::byte* packed,
                                          bool writes) {
   const std::int64_t saving = kPerCall + block_count(runs) - packed_bytes(runs) / kBytesPerUnit;
-  const Time began = read_clock();
-  if (began - copied_at_ >= kInARow) saving_ = std::min<std::int64_t>(saving_, 0);
-  const bool is_owner_there = saving_ >= kLongRow;
-  const bool is_short = saving < kToReachOwner;
-  saving_ = is_short ? saving_ + std::max<std::int64_t>(saving, 0) : kLongRow;
   const Stretch all = stretch_of(runs);
   const bool gains =
-      saving > 0 && saving_ >= kLongRow && !files_.meet(address_ + all.begin, address_ + all.end);
-  const Moved moved =
-      gains ? copy_with_owner(runs, packed, writes) : copy_by_calls(runs, packed, writes);
-  copied_at_ = read_clock();
-  // An owner that shares this core, for one, takes longer over a short copy than a system call
-  // does.
-  if (gains && is_short && is_owner_there && copied_at_ - began > saving * kUnit) saving_ = -kRest;
-  return moved;
+      saving >= kToReachOwner && !files_.meet(address_ + all.begin, address_ + all.end);
+  return gains ? copy_with_owner(runs, packed, writes) : copy_by_calls(runs, packed, writes);
 }
 
 ProcessMemory::Moved ProcessMemory::copy_with_owner(std::span<const Run> runs, std::byte* packed,

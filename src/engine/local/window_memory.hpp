@@ -57,6 +57,7 @@ class ProcessMemory : public protocol::Memory {
   bool is_exposed_elsewhere() const override { return exposed_.has_met_another(); }
   bool may_have_aliases() override { return exposed_.may_meet_another(); }
   void look_again(std::shared_ptr<void>& for_rank) override;
+  bool takes_rows() const override { return true; }
   bool may_stall() override { return files_.meet(address_, end_); }
   bool is_at_hand(std::span<const Run> runs, bool writes) override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
@@ -95,8 +96,6 @@ class ProcessMemory : public protocol::Memory {
   FilePages files_;
   Pager pager_;
   Delegator delegator_;
-  std::int64_t saving_ = 0;  // in blocks, if the owner had made the copies that came in a row
-  Time copied_at_{};
   Exposures::Window exposed_;
 };
 

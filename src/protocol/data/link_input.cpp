@@ -141,7 +141,9 @@ Bytes LinkInput::apply(Turn& turn, SharedLink& shared, Bytes records, Server::Ar
         turn.stop_writing();
       }
     }
-    router_.accept(turn, record, arrival);
+    for (std::size_t more = router_.accept(turn, record, arrival, rest); more > 0; --more) {
+      wire::take_record(rest);
+    }
   }
   return {};
 }

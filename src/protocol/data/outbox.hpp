@@ -10,6 +10,8 @@ class Outbox {
   // Looks for new records. These two return the oldest unread one, which is false if none is left.
   virtual wire::Record refresh() = 0;
   virtual wire::Record pop(const wire::Record& read) = 0;
+  // Some of the records behind the oldest, which is `read`. The last may be cut short.
+  virtual Bytes following(const wire::Record& /*read*/) const { return {}; }
   // Lets the rank reuse the space of all that was popped.
   virtual void release() = 0;
   // After either, the rank is heard no more. The second says that it sent what no rank may.

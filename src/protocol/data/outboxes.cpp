@@ -82,6 +82,9 @@ bool Outboxes::drain_locked(Turn& turn, LocalRank& sender, Reach reach,
           (!admitted && reach == Reach::kUntilCongested && must_wait(turn, *shared, sender.rank));
       if (waits && !set_aside(turn, *shared, sender, record)) break;
       record = waits ? outbox.pop(record) : send_share(turn, *shared, sender, record);
+    } else if (is_local_operation(record.header)) {
+      std::size_t more = router_.accept(turn, record, {}, outbox.following(record));
+      for (record = outbox.pop(record); record && more > 0; --more) record = outbox.pop(record);
     } else if (pass(turn, record)) {
       record = outbox.pop(record);
     } else {
@@ -163,6 +166,12 @@ void Outboxes::send_set_aside(Turn& turn, LocalRank& sender, Reach reach,
     place = records.empty() ? sender.aside.erase(place) : std::next(place);
   }
   turn.stop_writing();
+}
+
+bool Outboxes::is_local_operation(const wire::Header& header) const {
+  return header.kind == Kind::kOperation && ends_.is_rank(header.destination) &&
+         context_.is_local(header.destination) &&
+         !context_.expelled.load(std::memory_order_relaxed);
 }
 
 // Acts on a record that takes no link. Returns false if no rank may send it.

@@ -36,6 +36,7 @@ class Outboxes {
   wire::Record send_share(Turn& turn, SharedLink& shared, LocalRank& sender, wire::Record record);
   bool set_aside(Turn& turn, SharedLink& shared, LocalRank& sender, const wire::Record& record);
   void send_set_aside(Turn& turn, LocalRank& sender, Reach reach, const SharedLink*& admitted_to);
+  bool is_local_operation(const wire::Header& header) const;
   bool pass(Turn& turn, const wire::Record& record);
   bool must_wait(Turn& turn, SharedLink& shared, Rank sender);
   void move_line(Turn& turn, SharedLink& shared);

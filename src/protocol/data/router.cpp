@@ -10,7 +10,9 @@ bool is_from_origin(Kind kind) { return !wire::is_reply(kind) && kind != Kind::k
 
 }  // namespace
 
-void Router::accept(Turn& turn, const wire::Record& record, Server::Arrival arrival) {
+std::size_t Router::accept(Turn& turn, const wire::Record& record, Server::Arrival arrival,
+                           Bytes following) {
+  Server::Following others{following};
   const wire::Header& header = record.header;
   turn.follows_copies = wire::is_about_early_copies(header.kind);
   if (wire::is_request(header.kind)) {
@@ -19,16 +21,17 @@ void Router::accept(Turn& turn, const wire::Record& record, Server::Arrival arri
     if (turn.target != &target) ranks_.enter(turn, target);
     if (target.is_hidden) [[unlikely]] {
       target.take_mail();
-      return;
+      return 0;
     }
-    if (header.kind == Kind::kLock && ends_.is_fenced(header.source)) return;
-    target.server.handle(record, arrival);
+    if (header.kind == Kind::kLock && ends_.is_fenced(header.source)) return 0;
+    target.server.handle(record, arrival, others);
   } else if (wire::is_message(header.kind) || wire::is_reply(header.kind)) {
     turn.served_at = turn.now.real;
     std::copy_n(record.body.data(), record.body.size(), ranks_.deliver(turn, header));
   } else if (const auto* handle = handlers_.for_rank.find(header.kind)) {
     (*handle)(turn, record);
   }
+  return others.taken;
 }
 
 std::byte* Router::send(Turn& turn, const wire::Header& header, Links::Haste haste) {

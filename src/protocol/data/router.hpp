@@ -13,8 +13,10 @@ class Router {
          LocalRanks& ranks)
       : context_(context), handlers_(handlers), ends_(ends), links_(links), ranks_(ranks) {}
 
-  // Acts on a record for one of this machine's ranks.
-  void accept(Turn& turn, const wire::Record& record, Server::Arrival arrival);
+  // Acts on a record for one of this machine's ranks. Returns how many of the `following` records,
+  // which came the same way, it has acted on too.
+  std::size_t accept(Turn& turn, const wire::Record& record, Server::Arrival arrival,
+                     Bytes following = {});
   // Space for a record's body. It is this thread's until it next takes or drops a lock.
   std::byte* send(Turn& turn, const wire::Header& header, Links::Haste haste = {});
   // From the engine to one of its own ranks.

@@ -75,6 +75,9 @@ class Memory {
   virtual bool may_stall() { return false; }
   virtual bool is_at_hand(std::span<const Run> /*runs*/, bool /*writes*/) { return true; }
 
+  // Whether each copy costs so much that short operations should share one. See row.hpp.
+  virtual bool takes_rows() const { return false; }
+
   // These two copy between `runs`, which are within the window, and their packed bytes.
   virtual Result read(std::span<const Run> /*runs*/, std::byte* /*packed*/) {
     return Result::kFault;

@@ -39,6 +39,8 @@ class Operation {
   Outcome apply(Memory& memory, std::byte* fetched);
 
  private:
+  friend class Row;
+
   bool decode_runs(Bytes& body);
   Memory::Result read(Memory& memory, std::byte* packed) const;
   Outcome write(Memory& memory, const std::byte* packed) const;

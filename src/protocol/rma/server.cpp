@@ -1,5 +1,7 @@
 #include "protocol/rma/server.hpp"
 
+#include "protocol/rma/row.hpp"
+
 namespace tidelock::protocol {
 namespace {
 
@@ -108,7 +110,7 @@ Epoch* Server::add_epoch(Target& target, Rank origin, const wire::Lock& lock) {
   return added;
 }
 
-void Server::handle(const wire::Record& request, Arrival arrival) {
+void Server::handle(const wire::Record& request, Arrival arrival, Following& following) {
   if (request.header.kind == Kind::kLock) return open(request, arrival);
   if (request.header.kind == Kind::kIntent) return intents_.handle(request);
   const auto id = request.as<wire::EpochId>();
@@ -134,7 +136,7 @@ void Server::handle(const wire::Record& request, Arrival arrival) {
   shut_gate(target);
   if (epoch->state == Epoch::State::kWaiting) return park(*epoch, request);
   if (epoch->seated()) follow(*epoch, target.gate->look(epoch->seat));
-  if (!step(*epoch, request)) advance(target);
+  if (!step(*epoch, request, following)) advance(target);
 }
 
 void Server::open(const wire::Record& request, Arrival arrival) {
@@ -258,9 +260,11 @@ void Server::replay(Epoch& epoch) {
       continue;
     }
     const std::uint64_t bytes_before = counters_.bytes;
-    open = step(epoch, request);
-    allowance_ -=
-        counters_.bytes == bytes_before ? 50 : effort_of(Operation::scratch(), *target.memory);
+    Following following{rest};
+    open = step(epoch, request, following);
+    for (std::size_t i = 0; i < following.taken; ++i) wire::take_record(rest);
+    const Operation& last = following.taken > 0 ? Row::scratch().whole() : Operation::scratch();
+    allowance_ -= counters_.bytes == bytes_before ? 50 : effort_of(last, *target.memory);
   }
   // The epoch has probably come and gone, and the next to use its place will be parked too.
   if (!spare_.empty() && parked.capacity() <= kSpareParking) {
@@ -270,7 +274,7 @@ void Server::replay(Epoch& epoch) {
 }
 
 // Acts on one record of an epoch that has been granted. Returns false once the lock may pass on.
-bool Server::step(Epoch& epoch, const wire::Record& request) {
+bool Server::step(Epoch& epoch, const wire::Record& request, Following& following) {
   // A use that comes too late to keep the lock must not hide how long it lay unused.
   if (epoch.state != Epoch::State::kRevoking) epoch.last_used = now_;
   if (hold_back(epoch, request)) return true;
@@ -278,7 +282,7 @@ bool Server::step(Epoch& epoch, const wire::Record& request) {
   switch (request.header.kind) {
     case Kind::kOperation:
       if (!held) return true;
-      return epoch.unseen != 0 ? refuse(epoch) : operate(epoch, request.body);
+      return epoch.unseen != 0 ? refuse(epoch) : operate(epoch, request.body, following);
     case Kind::kSync: {
       const auto sync = request.as<wire::Sync>();
       return !sync || synchronize(epoch, *sync);
@@ -299,62 +303,6 @@ bool Server::step(Epoch& epoch, const wire::Record& request) {
     default:
       return true;
   }
-}
-
-bool Server::operate(Epoch& epoch, Bytes body) {
-  Target& target = *epoch.target;
-  Operation& operation = Operation::scratch();
-  invariant(target.is_shut(), "no rank writes through the gate while the engine does");
-  epoch.applied = true;
-  if (!operation.decode(body)) {
-    ++epoch.rejected;
-    return true;
-  }
-  const auto within = [&](const Run& run) { return target.bounds.contain(run); };
-  epoch.rejecting = (epoch.rejecting && operation.continued()) ||
-                    !(std::ranges::all_of(operation.runs(), within) ||
-                      target.memory->has_attached(operation.runs()));
-  const std::byte* before = nullptr;
-  if (!target.is_simple() && !epoch.rejecting && !operation.only_looks()) [[unlikely]] {
-    before = prepare_write(target, operation.runs());
-  }
-  std::byte* fetched = nullptr;
-  if (operation.reads()) {
-    fetched = reply(target.rank, epoch.origin, wire::Data{epoch.id, 1}, operation.bytes());
-    epoch.share.bytes += wire::record_bytes(sizeof(wire::Data) + operation.bytes());
-  }
-  const auto outcome = epoch.rejecting ? Operation::Outcome{Memory::Result::kFault}
-                                       : operation.apply(*target.memory, fetched);
-  if (outcome.wrote) target.written_by |= wire::bit_of_origin(target.window, epoch.origin);
-  target.may_have_written |= outcome.wrote;
-  if (outcome.wrote) tell_aliases(epoch, epoch.acted_by);
-  if (outcome.wrote && !epoch.exclusive()) {
-    if (!epoch.remote && !target.is_aliased) epoch.acted_by = host_.lease_time();
-    target.shared_writes.note(operation.effect(),
-                              {operation.outline(), epoch.source, epoch.acted_by});
-  }
-  const auto record = [&](std::span<const Run> runs) {
-    for (const Run& run : runs) {
-      record_write(target, epoch.locks() ? &epoch.writer : nullptr, run, before);
-      if (before != nullptr) before += run.bytes();
-    }
-  };
-  if (outcome.result == Memory::Result::kDone) {
-    if (outcome.wrote) record(operation.runs());
-    counters_.operations += operation.continued() ? 0 : 1;
-    counters_.bytes += operation.bytes();
-    return true;
-  }
-  if (outcome.wrote) record(slice(operation.runs(), 0, outcome.before_fault));
-  if (fetched != nullptr) {
-    wire::put(fetched - sizeof(wire::Data), wire::Data{epoch.id, 0});
-    std::memset(fetched, 0, operation.bytes());  // so that no stale buffer leaves the engine
-  }
-  ++epoch.rejected;
-  if (outcome.result != Memory::Result::kOwnerGone) return true;
-  lose(target);
-  close(epoch);
-  return false;
 }
 
 bool Server::synchronize(Epoch& epoch, const wire::Sync& sync) {

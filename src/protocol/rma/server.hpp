@@ -1,9 +1,10 @@
 // The target side of every epoch on some ranks' windows. Granting, applying and reclaiming all
 // happen here, one after another, which is what makes fencing exact. server.cpp has the life of a
-// healthy epoch, reclaim.cpp what faults do to it, queries.cpp what others may ask, seats.cpp what
-// local ranks do through gates, holding.cpp why records wait, writes.cpp how writes are
-// recorded, overlaps.cpp and alias_turns.cpp windows that share bytes, plain_stores.cpp the writes
-// that nobody records, and slices.cpp the jobs that are too long for one call.
+// healthy epoch, operating.cpp its operations, reclaim.cpp what faults do to it, queries.cpp what
+// others may ask, seats.cpp what local ranks do through gates, holding.cpp why records wait,
+// writes.cpp how writes are recorded, overlaps.cpp and alias_turns.cpp windows that share bytes,
+// plain_stores.cpp the writes that nobody records, and slices.cpp the jobs that are too long for
+// one call.
 #pragma once
 
 #include <boost/container_hash/hash.hpp>
@@ -52,6 +53,12 @@ class Server {
     Source source = kOwnMachine;
   };
 
+  // The records that came right behind one, in the same way. The server may handle some with it.
+  struct Following {
+    Bytes records;
+    std::size_t taken = 0;  // the caller must skip so many
+  };
+
   // `now` is the running time, which the host keeps current.
   Server(Host& host, const Time& now, Time hold_limit);
 
@@ -67,7 +74,11 @@ class Server {
   bool is_idle() const { return has_owner_ended_ && targets_.empty() && !intents_.is_busy(); }
   void free_tables();  // while it is idle
 
-  void handle(const wire::Record& request, Arrival arrival);
+  void handle(const wire::Record& request, Arrival arrival, Following& following);
+  void handle(const wire::Record& request, Arrival arrival) {
+    Following none;
+    handle(request, arrival, none);
+  }
   void revoke_done(Rank origin, wire::EpochId id);
 
   // Whatever touches a target shuts its gate. The host calls this before it turns to other things.
@@ -136,8 +147,7 @@ class Server {
   void grant_waiters(Target& target);
   void grant(Epoch& epoch);
   void replay(Epoch& epoch);
-  bool step(Epoch& epoch, const wire::Record& request);
-  bool operate(Epoch& epoch, Bytes body);
+  bool step(Epoch& epoch, const wire::Record& request, Following& following);
   bool synchronize(Epoch& epoch, const wire::Sync& sync);
   Time exclusive_until(const Target& target);
   bool refuse(Epoch& epoch);
@@ -145,6 +155,14 @@ class Server {
   void unlock(Epoch& epoch);
   void end(Epoch& epoch, wire::Ending ending);
   void close(Epoch& epoch);
+
+  // operating.cpp
+  bool operate(Epoch& epoch, Bytes body, Following& following);
+  bool gather_row(Epoch& epoch, Bytes first, Bytes records);
+  std::optional<bool> apply_row(Epoch& epoch, Following& following);
+  std::byte* begin_answer(Epoch& epoch, const Operation& operation);
+  bool account(Epoch& epoch, const Operation& operation, const Operation::Outcome& outcome,
+               const std::byte* before, std::byte* fetched);
 
   // silent_waiters.cpp
   bool has_answered(const Epoch& waiter, Time since);
