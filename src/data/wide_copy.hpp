@@ -60,7 +60,7 @@ void copy_wide(std::byte* to, const std::byte* from, std::int64_t length);
 // As scatter(), for a window. Its owner may answer a store with one of its own, so no byte is
 // stored twice.
 inline void scatter_once(std::byte* base, const Run& run, const std::byte* packed) {
-  if (run.length <= 8 && std::has_single_bit<std::uint64_t>(run.length)) {
+  if (run.length <= 32 && std::has_single_bit<std::uint64_t>(run.length)) {
     return scatter(base, run, packed);
   }
   for (std::int64_t i = 0; i < run.count; ++i) {

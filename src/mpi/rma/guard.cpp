@@ -195,7 +195,12 @@ template <int Widest, bool IsDelegated>
       claim_line(ahead + i * stride_ahead);
       if (!writer.template store<8, true>(to, from)) return false;
     }
-    for (std::int64_t i = 0; i < count && length != 8; ++i, to += stride, from += from_stride) {
+    const bool is_one_store = length == 8 || length == 16;  // a halo is often two cells wide
+    if (Widest > 16 && length == 16) end_wide_moves();
+    for (std::int64_t i = 0; i < count && length == 16; ++i, to += stride, from += from_stride) {
+      if (!writer.template store<16, true>(to, from)) return false;
+    }
+    for (std::int64_t i = 0; i < count && !is_one_store; ++i, to += stride, from += from_stride) {
       if (!writer.template block<Widest>(to, from, length, element)) return false;
     }
     packed = byte_at(packed, step.bytes());
