@@ -174,6 +174,7 @@ class Access {
   void wrote_in_gate() { epoch.wrote(), owner_untold_ = true; }
   // Completes the epoch's operations without the engine, if it can. The caller has polled.
   bool complete_in_gate(wire::Purpose purpose) {
+    if (gate) gate->end_row();
     const bool completed = gate && !would_split_a_call(purpose) &&
                            !(has_new_lock && purpose == wire::Purpose::kFlush) &&
                            epoch.complete_in(gate->user(), purpose);

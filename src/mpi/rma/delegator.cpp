@@ -11,6 +11,7 @@ using port::channel;
 using wire::Delegation;
 
 constexpr int kLooksPerClock = 32;
+constexpr std::int64_t kShortBytes = 256;
 constexpr Time kYieldAfter = 20us;
 // Giving up costs this besides the system calls, and wakes a worker that delays the next answers.
 constexpr Time kTripToEngine = 8us;
@@ -29,6 +30,7 @@ bool Delegator::claim(std::span<const Run> runs, bool writes) {
     if (!began) began = read_clock();
     if (!is_worth_asking() || read_clock() - *began > wire::patience_for(runs, false)) return false;
   }
+  if (runs.size() == 1 && runs[0].bytes() <= kShortBytes) ++short_copies_;
   asked_.window = window_;
   asked_.stage.clear();
   asked_.stage.describe(runs);

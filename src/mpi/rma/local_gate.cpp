@@ -21,7 +21,7 @@ LocalGate::LocalGate(const wire::Geometry& window, void* own, ContextId context,
 }
 
 bool LocalGate::find_way() {
-  if (delegator_) return delegator_->is_worth_asking();
+  if (delegator_) return delegator_->is_worth_asking() && !delegator_->is_in_long_row();
   if (window_offset_ == 0) return false;
   try {
     window_ = Mapping(channel.arena, std::exchange(window_offset_, 0), window_bytes_);

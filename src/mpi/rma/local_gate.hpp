@@ -37,6 +37,10 @@ class LocalGate {
   // Whether operations can be tried here. The first call maps the window.
   bool reaches_window() { return base_ != nullptr || find_way(); }
   bool delegates() const { return delegator_.has_value(); }
+  // The program is waiting for its operations so far.
+  void end_row() {
+    if (delegator_) delegator_->end_row();
+  }
   // The offset of a block, if it is within the window.
   std::optional<std::int64_t> locate(std::int64_t displacement, std::int64_t bytes) const {
     std::int64_t offset = 0;
