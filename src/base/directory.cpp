@@ -21,6 +21,7 @@ Directory::Directory(const Job& start)
     : start_(start),
       machines_(0, start.machines.size()),
       stages_(0, start.machines.size()),
+      is_aside_(0, start.machines.size()),
       ranks_(0, start.machine_of.size()),
       worlds_(1) {
   std::vector<std::uint32_t> used(start.machines.size());
@@ -126,6 +127,7 @@ WorldId Directory::add_world(const WorldStart& start,
 
 void Directory::add_machine(const MachineEntry& entry) {
   stages_.grow_to(machines() + 1);
+  is_aside_.grow_to(machines() + 1);
   machines_.push_back(entry);
 }
 
@@ -154,14 +156,8 @@ void Directory::skip_to(WorldId world, Rank rank) {
   skipped_to_ = rank;
 }
 
-std::optional<MachineId> Directory::absentee() const {
-  const std::uint32_t count = seat_changes();
-  if (count == 0 || seat_changes_[count - 1].is_return) return std::nullopt;
-  return seat_changes_[count - 1].machine;
-}
-
 void Directory::change_seat(MachineId id, std::size_t machines) {
-  const bool is_return = absentee() == id;
+  const bool is_return = is_aside_[id].exchange(!is_aside(id));
   const std::uint32_t before = seat_changes() == 0 ? 0 : seat_changes_[seat_changes() - 1].returns;
   seat_changes_.push_back(
       {id, static_cast<std::uint32_t>(machines), before + (is_return ? 1 : 0), is_return});

@@ -105,8 +105,8 @@ class Directory {
 
   std::uint32_t seat_changes() const { return static_cast<std::uint32_t>(seat_changes_.size()); }
   const SeatChange& seat_change(std::uint32_t index) const { return seat_changes_[index]; }
-  // The machine that was set aside last, unless it has returned. It may have failed since.
-  std::optional<MachineId> absentee() const;
+  // It has been set aside, and has not returned. It may have failed since.
+  bool is_aside(MachineId id) const { return is_aside_[id]; }
 
   std::size_t ranks() const { return published_.load(std::memory_order_acquire); }
   // With those of a world for which room is being made.
@@ -150,7 +150,7 @@ class Directory {
   void add_machine(const MachineEntry& entry);
   void note_joined(MachineId id) { stages_[id] = Stage::kJoined; }
   void note_retired(MachineId id) { stages_[id] = Stage::kRetired; }
-  // The absentee returns, and any other is set aside.
+  // One that is aside returns, and any other is set aside.
   void change_seat(MachineId id, std::size_t machines);
 
  private:
@@ -167,6 +167,7 @@ class Directory {
   const Job& start_;
   Table<MachineEntry> machines_;
   Table<std::atomic<Stage>> stages_;
+  Table<std::atomic<bool>> is_aside_;
   Table<SeatChange> seat_changes_;
   SparseTable<RankEntry> ranks_;
   SparseTable<WorldEntry> worlds_;

@@ -122,7 +122,10 @@ class Loop final : public Engine, Machine::Host {
     streams_.renew_lifelines();
     return machine_.welcome(machine);
   }
-  void seat_changed(const SeatChange& change) override { streams_.follow(change); }
+  void set_aside(MachineId id, std::optional<std::uint32_t> word) override {
+    streams_.set_aside(id, word);
+  }
+  void seated_again(MachineId id) override { streams_.seated_again(id); }
   void disown(MachineId machine) override { machine_.crash_confirmed(machine); }
   void note_replaced(MachineId machine) override { machine_.note_replaced(machine); }
   const Key& run_name() const override { return run_name_; }

@@ -85,8 +85,10 @@ class Machine : Membership::Host,
     virtual void machine_added(MachineId /*machine*/, std::uint64_t /*token*/) {}
     virtual void machine_joined(MachineId /*machine*/) {}
     virtual void machine_established(MachineId /*machine*/) {}
-    // While that other machine is aside, no connection may prove this one's crash to it.
-    virtual void seat_changed(const SeatChange& /*change*/) {}
+    // From now on, no connection may prove this machine's crash to that one, unless it has first
+    // brought it the word for told_aside().
+    virtual void set_aside(MachineId /*machine*/, std::optional<std::uint32_t> /*word*/) {}
+    virtual void seated_again(MachineId /*machine*/) {}
     virtual void admission_refused(std::uint64_t /*token*/, const std::string& /*why*/) {}
 
    protected:
@@ -160,6 +162,7 @@ class Machine : Membership::Host,
   // A new connection carries the link.
   void connected(LinkId link);
   void crash_confirmed(MachineId peer);
+  void told_aside(std::uint32_t seat_changes);
   PathLoad& path_load() { return path_load_; }
   // The machines to begin a run of trials with: see Stalls.
   std::vector<MachineId> witnesses();

@@ -58,12 +58,31 @@ void Machine::write_off_failures(std::uint32_t seat_changes) {
   post([=, this] { stores_.write_off_failures(seat_changes); });
 }
 
+// A machine that is aside may not know it. If it took all the others for crashed, it would go on
+// with lists that have been replaced. So it gets that proof only behind word of its absence. Two
+// get none, since one could pass it to the other ahead of that one's word.
 void Machine::seat_changed(std::uint32_t index) {
   post([=, this] {
     const SeatChange& change = directory_.seat_change(index);
-    if (change.machine != self_) host_.seat_changed(change);
+    bool is_alone = !change.is_return;
+    for (MachineId id = 0; id < change.machines && !change.is_return; ++id) {
+      if (id == change.machine || !directory_.is_aside(id) || is_final(peers_[id].state)) continue;
+      is_alone = false;
+      if (id != self_) host_.set_aside(id, std::nullopt);
+    }
+    if (change.machine != self_ && change.is_return) {
+      host_.seated_again(change.machine);
+    } else if (change.machine != self_) {
+      host_.set_aside(change.machine, is_alone ? std::optional(index + 1) : std::nullopt);
+    }
     stores_.set_seat_changes(index + 1);
+    if (change.machine == self_) stores_.reveal_crashes();
   });
+}
+
+void Machine::told_aside(std::uint32_t seat_changes) {
+  stores_.hide_crashes_ahead_of(seat_changes);
+  tell_membership(&Membership::note_told_aside, seat_changes);
 }
 
 void Machine::lists_questioned(std::uint32_t turnover) {

@@ -167,7 +167,7 @@ void Machine::follow_vouch(MachineId from, const wire::Vouch& vouch, Standing::W
     standing_.vouched(from, vouch.ticket, way);
     seek_vouchers();
   } else if (peers_[from].state == MachineState::kLive && !is_final(peers_[self_].state) &&
-             directory_.absentee() != from && directory_.has_joined(self_) &&
+             !directory_.is_aside(from) && directory_.has_joined(self_) &&
              vouch.machines >= directory_.machines()) {
     send_vouch(from, {.ticket = vouch.ticket, .is_answer = 1}, way);
   }

@@ -123,6 +123,8 @@ inline constexpr Time kRevivingAge = 2400ms;
 inline constexpr Time kLongestRoundTrip = 900ms;
 // A machine's last stamp precedes its fault by up to this, and nobody is to be expelled early.
 inline constexpr Time kStampLag = 600ms;
+// Or by this, if it ran well until then: one turn of its heartbeats among its eight neighbours.
+inline constexpr Time kUsualStampLag = 8 * kHeartbeatEvery;
 inline constexpr Time kLinkLimit = 1100ms;  // a link without a round trip is not relied on
 // From then until the machine hails the whole job. No harmless cut should set that off.
 inline constexpr Time kSweepAfter = 1300ms;
@@ -165,7 +167,7 @@ inline constexpr Time kDetourAfter = kStallLimit + 1s;
 // An epoch of this age asks for progress before it unlocks, since its machine may have been
 // expelled.
 inline constexpr Time kOldEpoch = 3s;
-static_assert(kOldEpoch < kEarlyExpelAfter && kStuckAfter + kSilenceLimit < kBound);
+static_assert(kOldEpoch < kEarlyExpelAfter - kStampLag && kStuckAfter + kSilenceLimit < kBound);
 static_assert(kHarmless < kPauseLimit && kPauseLimit < kBound);
 
 // After a silence has held up a lock's queue, a waiter keeps its place for this long unheard.

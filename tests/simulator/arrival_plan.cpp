@@ -32,6 +32,18 @@ void extend_faults(Random& random, Plan& plan) {
   }
 }
 
+// A team of two on each machine.
+Plan plan_of_teams(std::size_t machines) {
+  Plan plan = quiet_plan(machines);
+  plan.job.machine_of.clear();
+  plan.job.teams = {.count = static_cast<std::uint32_t>(machines), .size = 2, .max_restarts = 1000};
+  for (MachineId id = 0; id < machines; ++id) {
+    plan.job.machines[id].slots = 2;
+    plan.job.teams.machine_of.insert(plan.job.teams.machine_of.end(), 2, id);
+  }
+  return plan;
+}
+
 }  // namespace
 
 Plan joins_plan(Random& random, std::size_t machines) {
@@ -77,16 +89,10 @@ Plan team_joins_plan(Random& random, std::size_t machines) {
 
 Plan old_age_plan(Random& random, std::size_t machines, int count) {
   constexpr Time kEvery = 8s;
-  Plan plan = quiet_plan(machines);
-  plan.job.machine_of.clear();
-  plan.job.teams = {.count = static_cast<std::uint32_t>(machines), .size = 2, .max_restarts = 1000};
+  Plan plan = plan_of_teams(machines);
   plan.job.teams.superseded_ranks = 8;
   std::vector<MachineId> living(machines);
   std::iota(living.begin(), living.end(), 0);
-  for (const MachineId id : living) {
-    plan.job.machines[id].slots = 2;
-    plan.job.teams.machine_of.insert(plan.job.teams.machine_of.end(), 2, id);
-  }
   plan.arrivals.resize(count);
   plan.finish = 6s;
   for (std::size_t turn = 0; turn < plan.arrivals.size(); ++turn, plan.finish += kEvery) {
@@ -163,6 +169,44 @@ Plan absences_plan(Random& random, std::size_t machines) {
   }
   plan.finish = at + 3s;
   plan.worlds.push_back({.at = 100ms, .ranks = machines, .lasts = at + 2s, .tolerant = true});
+  extend_faults(random, plan);
+  return plan;
+}
+
+Plan team_silences_plan(Random& random, std::size_t machines) {
+  if (machines == 0) machines = 5 + random.below(random.chance(0.5) ? 3 : 10);
+  Plan plan = plan_of_teams(machines);
+  const bool is_mixed = random.chance(0.5);
+  plan.saves = is_mixed ? Plan::Saves::kAmidAnyFaults : Plan::Saves::kAmidSingleLosses;
+  std::vector<MachineId> victims(machines);
+  std::iota(victims.begin(), victims.end(), 0);
+  const auto next_victim = [&] {
+    std::swap(victims[random.below(victims.size())], victims.back());
+    const MachineId victim = victims.back();
+    victims.pop_back();
+    return victim;
+  };
+  // Those of one cut hear each other, and so may keep a list between them.
+  const bool is_one_cut = random.chance(0.3);
+  const Time end = random.between(12s, 26s);
+  Time at = random.between(2s, 3s);
+  std::vector<MachineId> silent{next_victim()};
+  for (std::size_t left = 1 + random.below((machines - 3) / 2); left > 0 && at < end; --left) {
+    silent.push_back(next_victim());
+    if (is_one_cut && left > 1) continue;
+    const Kind kind = is_one_cut ? Kind::kCut : random.pick({Kind::kPause, Kind::kCut});
+    Fault& silence = add_fault(plan, kind, at, std::exchange(silent, {}));
+    silence.duration = is_mixed ? random.between(3500ms, 20s) : end - at;
+    silence.still_clock = kind == Kind::kPause && random.chance(0.5);
+    at += random.between(0s, random.pick<Time>({300ms, 4s, 6s}));
+  }
+  for (std::size_t left = is_mixed ? random.below(victims.size() + 1) : 0; left > 0; --left) {
+    at = random.chance(0.5) ? at : random.between(2s, end);
+    add_fault(plan, Kind::kKill, at, {next_victim()});
+    if (random.chance(0.2)) plan.arrivals.push_back({.at = random.between(2s, end)});
+  }
+  plan.ensemble = {machines, 2, 8s, false, end + 4s, 1};
+  plan.finish = end + timing::kTeamWait + 600s;
   extend_faults(random, plan);
   return plan;
 }

@@ -34,6 +34,9 @@ Plan storm_plan(Random& random, std::size_t machines, int count);
 // Ranks on every machine save and restore, while one machine after another falls silent for too
 // short a time to be expelled. In half of the plans, other faults and joins meet those silences.
 Plan absences_plan(Random& random, std::size_t machines);
+// The ranks of teams save and restore, while silences come in twos and more join their wait. In
+// half of the plans, machines crash and join among them.
+Plan team_silences_plan(Random& random, std::size_t machines);
 // A machine is cut off while the other two admit three more. Those two crash, and the cut heals.
 Plan sponsors_crash_plan(Random& random);
 // All machines but the first are drained, one right after another.

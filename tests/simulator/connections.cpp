@@ -141,7 +141,7 @@ void Connections::greet(const DialPtr& dial) {
   Connections& other = simulation_.nodes[peer].connections();
   dial->socket = sockets_.emplace_back(
       std::make_shared<Socket>(node_.id, simulation_.network, simulation_.scheduler));
-  dial->socket->resets_on_close = node_.directory().absentee() == peer;
+  dial->socket->resets_on_close = node_.directory().is_aside(peer);
   Socket* theirs =
       other.sockets_
           .emplace_back(std::make_shared<Socket>(peer, simulation_.network, simulation_.scheduler))
@@ -189,7 +189,7 @@ void Connections::abandon(DialPtr dial) {
 void Connections::established(const SocketPtr& socket, MachineId id, const Hello& hello) {
   const bool is_stream = hello.link_index != kLifeline;
   if (is_parted(node_.state_of(id)) || is_final(node_.state_of(node_.id))) return socket->reset();
-  socket->resets_on_close |= node_.directory().absentee() == id;
+  socket->resets_on_close |= node_.directory().is_aside(id);
   protocol::Machine& machine = node_.machine();
   const LinkId link{id, hello.link_index};
   if (hello.link_index == kCallBack) {
@@ -237,6 +237,11 @@ void Connections::read(LinkId id, SocketPtr& socket) {
       }
       return machine.crash_confirmed(id.peer);
     }
+    if (id.link_index == kLifeline) {
+      Bytes word = segment.bytes;
+      machine.told_aside(wire::take<std::uint32_t>(word).value());
+      continue;
+    }
     protocol::Reassembly& input = streams_[id].input;
     for (Bytes rest = segment.bytes; !rest.empty();) {
       const MutableBytes space = input.space();
@@ -270,18 +275,29 @@ void Connections::renew_lifelines() {
   tick();
 }
 
-void Connections::follow(const SeatChange& change) {
+void Connections::abandon_dials(MachineId peer) {
   for (const auto& [link, dials] : dials_) {
-    while (link.peer == change.machine && !dials.empty()) abandon(dials[0]);
+    while (link.peer == peer && !dials.empty()) abandon(dials[0]);
   }
-  for (SocketPtr& lifeline : lifelines_[change.machine]) {
-    if (lifeline) lifeline->resets_on_close = true;
-    if (change.is_return) disconnect(lifeline);
+}
+
+void Connections::set_aside(MachineId peer, std::optional<std::uint32_t> word) {
+  abandon_dials(peer);
+  const SocketPtr& patient = lifelines_[peer][node_.id < peer ? 0 : 1];
+  for (const SocketPtr& lifeline : lifelines_[peer]) {
+    if (!lifeline) continue;
+    word&& lifeline == patient ? lifeline->send(wire::bytes_of(*word))
+                               : void(lifeline->resets_on_close = true);
   }
   for (auto& [id, stream] : streams_) {
-    if (id.peer == change.machine && stream.socket) stream.socket->resets_on_close = true;
+    if (id.peer == peer && stream.socket) stream.socket->resets_on_close = true;
   }
-  if (change.is_return) lifelines_checked_at_ = protocol::kLongAgo;
+}
+
+void Connections::seated_again(MachineId peer) {
+  abandon_dials(peer);
+  for (SocketPtr& lifeline : lifelines_[peer]) disconnect(lifeline);
+  lifelines_checked_at_ = protocol::kLongAgo;
 }
 
 void Connections::abandon_handshakes() {

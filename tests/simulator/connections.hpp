@@ -26,8 +26,10 @@ class Connections final : public protocol::Transport {
   void tick();
   void drop(MachineId machine);  // all of them, if it is this one
   void abandon_handshakes();
+  void abandon_dials(MachineId peer);
   void renew_lifelines();
-  void follow(const SeatChange& change);
+  void set_aside(MachineId peer, std::optional<std::uint32_t> word);
+  void seated_again(MachineId peer);
   bool has_had_stream_with(MachineId machine) const { return partners_.contains(machine); }
   // Applies `action` to each socket that this machine has open.
   void each_socket(void (Socket::*action)());

@@ -54,6 +54,7 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "teams") return teams_plan(random, options.machines);
   if (options.scenario == "joins") return joins_plan(random, options.machines);
   if (options.scenario == "team-joins") return team_joins_plan(random, options.machines);
+  if (options.scenario == "team-silences") return team_silences_plan(random, options.machines);
   if (options.scenario == "old-age") return old_age_plan(random, options.machines, options.trials);
   if (options.scenario == "storm") return storm_plan(random, options.machines, options.trials);
   if (options.scenario == "absences") return absences_plan(random, options.machines);
@@ -166,15 +167,15 @@ int main(int argc, char** argv) try {
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"rush", "attempts", "teams", "unheard-end", "unheard-death"});
   scenarios.insert(scenarios.end(), {"team-joins", "old-age", "brief-cut"});
+  scenarios.insert(scenarios.end(), {"team-silences"});
   scenarios.insert(scenarios.end(), {"full-link", "full-link-loss", "shared-link"});
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");
   app.add_option("scenario", options.scenario)->check(CLI::IsMember(scenarios));
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds to run");
-  app.add_option(
-         "--machines", options.machines,
-         "Optional only for random, worlds, joins, attempts, teams, team-joins and absences")
+  app.add_option("--machines", options.machines,
+                 "Optional only for random, worlds, joins, attempts, absences and those of teams")
       ->check(CLI::Range(2, 5000));
   app.add_option("--victims", options.victims, "How many machines an outage hits");
   app.add_option("--trials", options.trials, "Pauses and cuts, or a series' worlds, for each seed");

@@ -126,12 +126,22 @@ void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
     }
     simulation_.statistics.count("live machines expelled");
   }
+  if (!expelled_[subject] && simulation_.plan.job.has_teams()) measure_expulsion(subject);
   expelled_.set(subject);
   if (observer == subject) return;
   // Views come in one order, so nobody expels a machine that has expelled it or will.
   require(!expelled_by_[subject][observer], "m{} and m{} have expelled each other", observer,
           subject);
   expelled_by_[observer].set(subject);
+}
+
+void MembershipChecker::measure_expulsion(MachineId subject) {
+  for (const Fault& fault : simulation_.plan.faults) {
+    if (fault.kind == Kind::kPowerLoss && fault.machines[subject]) {
+      simulation_.statistics.note("expelled after a loss of power, s",
+                                  seconds(simulation_.scheduler.now() - fault.at));
+    }
+  }
 }
 
 void MembershipChecker::measure(MachineId observer, MachineId subject, MachineState state) {

@@ -31,6 +31,7 @@ class MembershipChecker {
  private:
   bool is_member(MachineId machine) const;  // is running and, as far as anybody knows, not expelled
   void check_expulsion(MachineId observer, MachineId subject);
+  void measure_expulsion(MachineId subject);
   void measure(MachineId observer, MachineId subject, protocol::MachineState state);
   bool is_in_contact(MachineId machine) const;
   bool has_had_trouble_for(Time limit) const;

@@ -251,11 +251,16 @@ void Node::machine_joined(MachineId machine) {
   simulation_.arrivals.joined(*this, machine);
 }
 
-void Node::seat_changed(const SeatChange& change) {
-  connections_.follow(change);
-  simulation_.scheduler.trace("m{} hears that m{} {}", id, change.machine,
-                              change.is_return ? "has a new seat" : "is set aside");
-  simulation_.statistics.count(change.is_return ? "new seats heard of" : "absences heard of");
+void Node::set_aside(MachineId machine, std::optional<std::uint32_t> word) {
+  connections_.set_aside(machine, word);
+  simulation_.scheduler.trace("m{} hears that m{} is set aside", id, machine);
+  simulation_.statistics.count(word ? "absences heard of" : "absences heard of beside others");
+}
+
+void Node::seated_again(MachineId machine) {
+  connections_.seated_again(machine);
+  simulation_.scheduler.trace("m{} hears that m{} has a new seat", id, machine);
+  simulation_.statistics.count("new seats heard of");
 }
 
 void Node::machine_established(MachineId machine) {

@@ -20,6 +20,12 @@ def test_checkpoints_outlive_every_machine_that_the_job_started_with(mpi, machin
     assert figure(output, "machines established") >= 8
 
 
+def test_no_restore_is_stale_while_several_machines_are_aside(mpi):
+    output = simulate(mpi, "team-silences", "--seeds", 20)
+    assert figure(output, "absences heard of beside others") > 100
+    assert figure(output, "restores") > 1000
+
+
 def test_a_silent_machine_holds_up_no_call_elsewhere_and_no_restore_is_stale(mpi):
     output = simulate(mpi, "absences", "--seeds", 60)
     assert figure(output, "new seats heard of") > 100

@@ -54,3 +54,27 @@ def test_a_crash_during_a_silence_loses_no_checkpoint(mpi, tmp_path):
     job.wake("freeze", 1)
     job.longest_call(without=[3])
     job.finish()
+
+
+@pytest.mark.parametrize("silence", ["freeze", "cut"])
+def test_a_silent_machine_outlives_all_the_others_and_restores_nothing_stale(
+    mpi, tmp_path, network, silence
+):
+    cue = tmp_path / "cue"
+    net = network(3) if silence == "cut" else None
+    job = Job(mpi, "state/last_survivor", f"cue={cue}", ranks=3, machines=3, net=net)
+    net.isolate(1) if net else job.strike("freeze", 1)
+    cue.write_text("1")
+    job.await_lines("has saved", [0])
+    job.strike("crash", 0, 2)
+    cue.write_text("2")
+    net.heal() if net else job.wake("freeze", 1)
+    assert "rank 1 passed" in job.wait(60, lost=[0, 2])
+
+
+def test_the_crash_of_a_machine_that_is_aside_is_final_at_once(mpi, tmp_path):
+    job = Bystanders(mpi, tmp_path, 3)
+    job.strike("freeze", 1)
+    job.longest_call(without=[1])
+    job.strike("crash", 1)
+    job.finish()

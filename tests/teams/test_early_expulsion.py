@@ -61,6 +61,19 @@ def test_two_silent_machines_get_the_whole_time(teams):
     teams.finish()
 
 
+def test_silences_that_are_waited_out_hold_up_no_save_of_another_team(teams):
+    """A third joins the wait of two."""
+    options = f"-n 8 --team-size 1 --machines 8 {PATIENT}"
+    teams.start(options, teams.program, "offers=0")
+    places = [teams.places(team)[0] for team in range(8)]
+    for step, silent in enumerate([[1, 2], [3]]):
+        began = freeze(teams, *(places[team] for team in silent))
+        for team in (0, 4, 5, 6, 7):
+            teams.order(f"save {step}", team)
+        assert time.time() - began < EARLY
+    assert not teams.events("machine_expelled")
+
+
 @pytest.mark.parametrize(
     ("domains", "is_early"), [("abbcc", True), ("abcbc", False), ("aaaaa", False)]
 )

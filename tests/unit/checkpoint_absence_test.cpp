@@ -73,7 +73,7 @@ TEST(CheckpointAbsences, HoldUpNoCallOfOtherMachines) {
         if (call.task == Task::kSave) saved = step;
         if (call.task == Task::kDrop) saved = Story::kMissing;
       }
-      if (story.directory().absentee()) story.bring_back(absent);
+      if (story.directory().is_aside(absent)) story.bring_back(absent);
       // Three absences with no rest between them would call for a census, which may wait.
       if (step % 2 == 0 && story.below(2) == 0) continue;
       ASSERT_EQ(story.settled_step(), saved);
@@ -100,6 +100,35 @@ TEST(CheckpointAbsences, HaveTheirCopiesMadeAgainAtOnce) {
     const ModelCall& restore = story.restore(story.first_beside(absent));
     story.run();
     ASSERT_EQ(story.restored(restore), 1);
+  }
+}
+
+// Each has a copy of another segment, and any of them may hold the list.
+TEST(CheckpointAbsences, OfTwoTogetherHoldUpNothing) {
+  for (int seed = 0; seed < seeds(600); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    disk::ModelFiles folder;
+    Absences story(seed, 7 + seed % 3, 2, folder);
+    const auto first = static_cast<Rank>(story.below(story.machines));
+    const std::vector<Rank> absent = story.group(first);
+    const Rank other = (first + 2) % story.machines;
+    ASSERT_EQ(story.finish(story.save(1, first)), Outcome::kDone);
+    const bool saves = story.below(2) == 0;
+    const ModelCall& call = saves ? story.save(2, other) : story.restore(other);
+    story.run_a_while();
+    for (const Rank machine : absent) story.silence(machine, true);
+    for (const Rank machine : absent) story.set_aside(machine);
+    ASSERT_EQ(story.finish(call), Outcome::kDone);
+    story.run();
+    story.crash((first + 4 + story.below(story.machines - 4)) % story.machines);
+    const ModelCall& restore = story.restore(other);
+    story.run();
+    ASSERT_EQ(story.restored(restore), saves ? 2 : 1);
+    for (const Rank machine : absent) story.bring_back(machine);
+    ASSERT_EQ(story.finish(story.save(3, first)), Outcome::kDone);
+    const ModelCall& last = story.restore(other);
+    story.run();
+    ASSERT_EQ(story.restored(last), 3);
   }
 }
 

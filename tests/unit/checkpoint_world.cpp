@@ -398,7 +398,7 @@ void CheckpointWorld::expel(MachineId machine) {
 }
 
 void CheckpointWorld::change_seat(MachineId machine) {
-  const bool returns = directory_.absentee() == machine;
+  const bool returns = directory_.is_aside(machine);
   for (Node& node : nodes_) {
     if (!returns || node.machine != machine) continue;
     node.store.set_seat_changes(directory_.seat_changes());

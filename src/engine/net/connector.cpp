@@ -111,7 +111,7 @@ void Connector::dial(LinkId link, std::uint64_t dial_number) {
     dials_[link].last_error = error;
     return;
   }
-  if (directory_.absentee() == link.peer) reset_on_close(socket);  // see Streams::follow()
+  if (directory_.is_aside(link.peer)) reset_on_close(socket);  // see Streams::set_aside()
   const Hello hello{self_, link.link_index, dial_number, digest_of(local_address(socket.get()))};
   begin(
       link,

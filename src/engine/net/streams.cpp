@@ -73,7 +73,7 @@ void Streams::established(Fd socket, MachineId id, const Hello& hello) {
     connector_.dial({id, Hello::kCallBack}, 0);
   }
   if (hello.link_index == Hello::kCallBack && hello.dialler != self_) machine_.called_back();
-  if (directory_.absentee() == id) reset_on_close(socket);
+  if (directory_.is_aside(id)) reset_on_close(socket);
   if (is_parted(machine_.state(id)) || is_final(machine_.state(self_)) ||
       (hello.link_index >= links_per_peer_ && hello.link_index != Hello::kLifeline)) {
     reset_connection(socket);
@@ -105,8 +105,9 @@ void Streams::adopt_lifeline(MachineId id, Fd socket, const Hello& hello) {
   if (hello.dialler == self_) keep_alive(lifeline, is_eager ? kEager : kPatient);
   if (!is_eager) outlast_cuts(lifeline);
   poller_.watch(lifeline.get(), EPOLLIN, [this, id, hello, &lifeline](std::uint32_t) {
-    char byte = 0;
-    const ssize_t count = recv(lifeline.get(), &byte, 1, 0);
+    std::uint32_t word = 0;
+    const ssize_t count = recv(lifeline.get(), &word, sizeof word, 0);
+    if (count == sizeof word) return machine_.told_aside(word);
     if (count < 0 && errno == EAGAIN) return;
     if (count < 0 && errno == ETIMEDOUT) lifelines_checked_at_ = protocol::kLongAgo;
     disconnect(lifeline);
@@ -229,13 +230,23 @@ void Streams::renew_lifelines() {
   dial_lifelines(machine_.clock().now().running);
 }
 
-void Streams::follow(const SeatChange& change) {
-  connector_.abandon_dials(change.machine);
-  for (Fd& lifeline : lifelines_[change.machine]) {
-    if (lifeline) change.is_return ? disconnect(lifeline) : reset_on_close(lifeline);
+// The word takes the lifeline that outlasts a cut. The other stays empty, since a machine that
+// crashes with bytes unread resets their connection, which proves nothing.
+void Streams::set_aside(MachineId id, std::optional<std::uint32_t> word) {
+  connector_.abandon_dials(id);
+  transport_.reset_all_on_close(id);
+  const Fd& patient = lifelines_[id][self_ < id ? 0 : 1];
+  for (const Fd& lifeline : lifelines_[id]) {
+    const bool is_told = &lifeline == &patient && word &&
+                         send(patient.get(), &*word, sizeof *word, MSG_NOSIGNAL) == sizeof *word;
+    if (lifeline && !is_told) reset_on_close(lifeline);
   }
-  if (change.is_return) return dial_lifelines(machine_.clock().now().running);
-  transport_.reset_all_on_close(change.machine);
+}
+
+void Streams::seated_again(MachineId id) {
+  connector_.abandon_dials(id);
+  for (Fd& lifeline : lifelines_[id]) disconnect(lifeline);
+  dial_lifelines(machine_.clock().now().running);
 }
 
 void Streams::dial_lifelines(Time now) {

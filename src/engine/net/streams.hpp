@@ -25,9 +25,9 @@ class Streams {
   void drop(MachineId machine);
   // No connection that is open now will prove this machine's crash: see Membership::welcome().
   void renew_lifelines();
-  // A machine that is aside may not know it. If it took all the others for crashed, it would go on
-  // alone with lists that have been replaced.
-  void follow(const SeatChange& change);
+  // As in Machine::Host.
+  void set_aside(MachineId id, std::optional<std::uint32_t> word);
+  void seated_again(MachineId id);
   void tick();
 
   // What was seen of a link to that machine, if one has been stuck for longer than a silence takes

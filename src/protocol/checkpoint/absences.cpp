@@ -1,4 +1,4 @@
-// How a registrar does without the machine that the job has set aside. For lists that has failed.
+// How a registrar does without a machine that the job has set aside. For lists that has failed.
 // Its copies still count, but while it is away they are made again elsewhere, and no round waits
 // for it to settle or doubt them. A census does not take its word for what it held before.
 #include "protocol/checkpoint/registrar.hpp"
@@ -14,13 +14,17 @@ void Registrar::follow_absences() {
     for (std::set<StoreId>* stores : {&successors_, &surplus_, &behind_, &unsent_, &known_})
       std::erase_if(*stores, [&](StoreId each) { return layout.was_aside_since(each, followed); });
   }
-  const std::optional<MachineId> before = std::exchange(away_, layout.away());
-  if (before == away_) return;
-  if (is_writing_at(before) || is_writing_at(away_)) asked_.reset();
-  if (before) follow_return(*before);
+  const std::set<MachineId> before = std::exchange(away_, layout.away());
+  std::vector<MachineId> changed;
+  std::ranges::set_symmetric_difference(before, away_, std::back_inserter(changed));
+  if (changed.empty()) return;
+  for (const MachineId machine : changed) {
+    if (is_writing_at(machine)) asked_.reset();
+    if (before.contains(machine)) follow_return(machine);
+  }
   if (phase_ != Phase::kRepairing && phase_ != Phase::kSaving) return;
   std::erase_if(awaited_, [&](const auto& each) {
-    if (each.second.verb != Verb::kCopy || each.second.source.machine != away_) return false;
+    if (each.second.verb != Verb::kCopy || !layout.is_away(each.second.source)) return false;
     next_.segments[each.first.second].copies[1] = {};
     return true;
   });
@@ -45,39 +49,44 @@ void Registrar::put_call_back() {
   stop_serving();
 }
 
-void Registrar::do_without_absentee() {
-  if (!away_) return;
-  const auto needs_it = [&](CallId id) {
+void Registrar::do_without_absentees() {
+  if (away_.empty()) return;
+  const auto is_away = [&](StoreId store) { return away_.contains(store.machine); };
+  const auto needs_one = [&](CallId id) {
     const auto call = calls_.find(id);
-    if (call == calls_.end()) return false;
-    const auto member = call->second.present.lower_bound({*away_});
-    return member != call->second.present.end() && member->machine == *away_;
+    return call != calls_.end() && std::ranges::any_of(away_, [&](MachineId machine) {
+             const auto member = call->second.present.lower_bound({machine});
+             return member != call->second.present.end() && member->machine == machine;
+           });
   };
   const bool needs_members =
       phase_ == Phase::kSaving || phase_ == Phase::kFetching || phase_ == Phase::kLoading;
-  if (needs_members && needs_it(serving_)) put_call_back();
+  if (needs_members && needs_one(serving_)) put_call_back();
   std::erase_if(queue_, [&](CallId id) {
-    if (!needs_it(id)) return false;
+    if (!needs_one(id)) return false;
     parked_.push_back(id);
     if (ahead_of_repair_ == id) ahead_of_repair_ = 0;
     return true;
   });
 
-  auto each = awaited_.lower_bound({{*away_}, 0});
-  const auto end = awaited_.lower_bound({{*away_ + 1}, 0});
-  // What it would report could only complete what another has reported.
+  // What they would report could only complete what another has reported.
   const auto may_prove = [](const auto& found) {
     return found.second.is_sure != 0 || found.second.drafted != 0;
   };
-  const bool is_last_to_report =
-      each == awaited_.begin() && end == awaited_.end() && std::ranges::none_of(found_, may_prove);
-  while (each != end) {
-    const Order& order = each->second;
-    const bool is_needless =
-        order.verb == Verb::kDoubt || order.verb == Verb::kWrite || order.verb == Verb::kWriteNow ||
-        (order.verb == Verb::kSettle && (phase_ != Phase::kFetching || order.keep == 0)) ||
-        (order.verb == Verb::kReport && is_last_to_report);
-    each = is_needless ? awaited_.erase(each) : std::next(each);
+  const bool are_last_to_report =
+      std::ranges::all_of(awaited_, [&](const auto& each) { return is_away(each.first.first); }) &&
+      std::ranges::none_of(found_, may_prove);
+  for (const MachineId machine : away_) {
+    auto each = awaited_.lower_bound({{machine}, 0});
+    while (each != awaited_.end() && each->first.first.machine == machine) {
+      const Order& order = each->second;
+      const bool is_needless =
+          order.verb == Verb::kDoubt || order.verb == Verb::kWrite ||
+          order.verb == Verb::kWriteNow ||
+          (order.verb == Verb::kSettle && (phase_ != Phase::kFetching || order.keep == 0)) ||
+          (order.verb == Verb::kReport && are_last_to_report);
+      each = is_needless ? awaited_.erase(each) : std::next(each);
+    }
   }
 }
 

@@ -90,7 +90,7 @@ void Registrar::start_write() {
   }
 }
 
-bool Registrar::is_writing_at(std::optional<MachineId> machine) const {
+bool Registrar::is_writing_at(MachineId machine) const {
   return asked_ && std::ranges::count(asked_->writers, machine, &StoreId::machine) > 0;
 }
 

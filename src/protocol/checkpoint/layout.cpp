@@ -55,12 +55,12 @@ void Layout::take_seat_change() {
   invariant(change.machines == machines(), "every store gives out the seats in the same order");
   Machine& machine = machines_[change.machine];
   if (change.is_return) {
-    absentee_.reset();
+    absentees_.erase(change.machine);
     machine.seat = seats();
     machine.seated_at = seat_changes_;
     seats_.push_back({change.machine});
   } else {
-    absentee_ = change.machine;
+    if (!is_final(machine.state)) absentees_.insert(change.machine);
     seats_[machine.seat].left_at = seat_changes_;
   }
   news_ = true;
@@ -75,10 +75,10 @@ void Layout::set_seat_changes(std::uint32_t count) {
   }
 }
 
-std::optional<MachineId> Layout::away() const {
-  if (!absentee_) return std::nullopt;
-  const MachineState state = machines_[*absentee_].state;
-  return state == MachineState::kLive || is_final(state) ? std::nullopt : absentee_;
+std::set<MachineId> Layout::away() const {
+  std::set<MachineId> found = absentees_;
+  std::erase_if(found, [&](MachineId machine) { return !is_away({machine}); });
+  return found;
 }
 
 void Layout::set_state(MachineId machine, MachineState state) {
@@ -87,6 +87,7 @@ void Layout::set_state(MachineId machine, MachineState state) {
   if (is_final(known) || std::exchange(known, state) == state) return;
   news_ = true;
   if (!is_final(state)) return;
+  absentees_.erase(machine);
   ring_.reset();
   heads_.clear();
 }

@@ -66,14 +66,16 @@ class Layout {
   }
   std::uint32_t seat_changes() const { return seat_changes_; }
   // It keeps no lists, and its copies may be replaced without its knowledge.
-  bool is_aside(StoreId store) const { return absentee_ == store.machine; }
+  bool is_aside(StoreId store) const { return absentees_.contains(store.machine); }
   // Or has been, since there had been so many changes of seats.
   bool was_aside_since(StoreId store, std::uint64_t changes) const {
     return is_aside(store) || machines_[store.machine].seated_at > changes;
   }
-  // The machine that is aside, while it is still silent. Nobody waits for it who has a choice.
-  std::optional<MachineId> away() const;
-  bool is_away(StoreId store) const { return away() == store.machine; }
+  // It is aside, and still silent. Nobody waits for it who has a choice.
+  bool is_away(StoreId store) const {
+    return is_aside(store) && machines_[store.machine].state != MachineState::kLive;
+  }
+  std::set<MachineId> away() const;
   bool is_draining(StoreId store) const { return is(store.machine, Readiness::kDraining); }
   std::set<MachineId> failed_machines() const;
   std::vector<StoreId> all_stores() const;
@@ -159,7 +161,7 @@ class Layout {
 
   bool is(MachineId id, Readiness readiness) const { return machines_[id].readiness == readiness; }
   bool stays(MachineId id) const {
-    return machines_[id].readiness < Readiness::kDraining && absentee_ != id;
+    return machines_[id].readiness < Readiness::kDraining && !is_aside({id});
   }
   SeatId seats() const { return static_cast<SeatId>(seats_.size()); }
   bool is_vacant(SeatId id) const {
@@ -182,7 +184,7 @@ class Layout {
   std::vector<Seat> seats_;
   std::uint32_t seat_changes_ = 0;
   std::uint32_t written_off_changes_ = 0;
-  std::optional<MachineId> absentee_;
+  std::set<MachineId> absentees_;  // that have not failed
   std::uint32_t hosts_ = 0;
   bool news_ = false;
   mutable std::optional<Ring> ring_;                  // made when it is needed

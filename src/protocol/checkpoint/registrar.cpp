@@ -163,6 +163,7 @@ void Registrar::receive(StoreId from, const Answer& answer) {
 
 void Registrar::machines_changed() {
   if (post_.term(name_) != term_) return begin_term();
+  is_short_ = !leading_ && has_list() && !reach_.covers(post_.layout.holders(name_).reach);
   if (!leading_) return;
   std::vector<std::pair<CallId, StoreId>> gone;
   for (const auto& [id, call] : calls_) {
@@ -304,7 +305,7 @@ void Registrar::receive(StoreId from, const Replica& replica, Bytes part) {
   tenure_ = replica.tenure;
   reach_ = replica.reach;
   farthest_ = replica.farthest;
-  is_moving_ = false;
+  is_moving_ = is_short_ = false;
   if (replica.gave_up != 0 && post_.disk != nullptr) post_.disk->gave_up = true;
   count_unwritten();
   announced_ = list_.lost ? 0 : 2;

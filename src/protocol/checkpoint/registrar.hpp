@@ -47,7 +47,7 @@ class Registrar : TermState {
   bool may_leave() const;
   // Whether its list, which may be a replica, has a segment with one copy left.
   bool awaits_repair() const { return !list_.segments.empty() && list_.surviving(post_) == 1; }
-  bool is_moving_list() const { return is_moving_ && has_list(); }
+  bool is_moving_list() const { return (is_moving_ || is_short_) && has_list(); }
   void describe(Snapshot& snapshot) const;
 
  private:
@@ -148,7 +148,7 @@ class Registrar : TermState {
   void follow_absences();
   void follow_return(MachineId machine);
   void put_call_back();
-  void do_without_absentee();
+  void do_without_absentees();
 
   // recording.cpp
   Notice current_notice() const;
@@ -168,7 +168,7 @@ class Registrar : TermState {
   void ask(Request::Verb verb);
   void start_write();
   void forget_request_to_the_failed();
-  bool is_writing_at(std::optional<MachineId> machine) const;
+  bool is_writing_at(MachineId machine) const;
   void answer_syncs(const Asked& asked, const Reply& reply);
   void finish_drop(Outcome outcome);
   void look_up();

@@ -16,7 +16,7 @@ void Registrar::advance() {
   put_repair_off();
   while (leading_ && behind_.empty()) {
     clear_surplus();
-    do_without_absentee();
+    do_without_absentees();
     if (!awaited_.empty() || !behind_.empty() || !finish_recording()) return;
     switch (phase_) {
       case Phase::kIdle:
@@ -84,8 +84,8 @@ bool Registrar::start_something() {
     return true;
   }
   // A save makes all copies anew, so it need not wait for those that are away to be moved.
-  const bool save_goes_first =
-      away_ && !waits_for_review_ && waiting(Task::kSave) != nullptr && list_.surviving(post_) == 2;
+  const bool save_goes_first = !away_.empty() && !waits_for_review_ &&
+                               waiting(Task::kSave) != nullptr && list_.surviving(post_) == 2;
   const bool is_put_off =
       save_goes_first || (!queue_.empty() && queue_.front() == ahead_of_repair_);
   if (review_at_ && *review_at_ <= post_.now && !is_put_off && review()) return true;

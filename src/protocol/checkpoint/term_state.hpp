@@ -100,13 +100,14 @@ class TermState {
   std::set<StoreId> known_;    // successors that all those ahead of them know of
   Serial replica_ = 0;
   bool is_moving_ = false;  // the list's holders or its registrar have changed, and must confirm it
+  bool is_short_ = false;   // its replica has lost a holder, and the registrar has sent no other
 
   std::map<CallId, Call> calls_;
   std::deque<CallId> queue_;  // those that every member has joined
   CallId serving_ = 0;
 
   std::uint32_t seat_changes_ = 0;  // that it has followed
-  std::optional<MachineId> away_;   // likewise
+  std::set<MachineId> away_;        // likewise
   std::vector<CallId> parked_;      // they have members there, and hold up no others
 
   Phase phase_ = Phase::kIdle;

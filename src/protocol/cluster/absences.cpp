@@ -2,8 +2,10 @@
 // keeps no lists, as if it had failed, but is a member in all else. It asks for a new seat itself,
 // which shows that it knows.
 //
-// Only one member is aside at a time. So it cannot commit a list without a successor who would
-// hear of that, and what its ranks save is never lost to a rival registrar.
+// None is set aside that may have missed two other losses, and an absence counts as one. So of a
+// list's three holders one is left who can pass it on, or has done so. And one that is aside cannot
+// commit a list without a successor who would hear of that, so what its ranks save is never lost to
+// a rival registrar.
 #include "protocol/checkpoint/layout.hpp"
 #include "protocol/cluster/gossip.hpp"
 
@@ -12,13 +14,9 @@ namespace tidelock::protocol::cluster {
 // The same on every machine that is in this view.
 bool Gossip::may_change_seat(const SeatWish& wish) const {
   const MachineSet& voters = views_.electorate();
-  if (wish.follows != directory_.seat_changes() || wish.machine >= voters.size() ||
-      !voters[wish.machine]) {
-    return false;
-  }
-  const std::optional<MachineId> absentee = directory_.absentee();
-  return absentee == wish.machine ||
-         (!(absentee && voters[*absentee]) && wish.follows < checkpoint::Term::kMostJoined);
+  return wish.follows == directory_.seat_changes() && wish.machine < voters.size() &&
+         voters[wish.machine] &&
+         (directory_.is_aside(wish.machine) || wish.follows < checkpoint::Term::kMostJoined);
 }
 
 std::uint32_t Gossip::turnover() const {
@@ -29,13 +27,29 @@ std::uint32_t Gossip::turnover() const {
                                     roster_.final().count() + directory_.seat_changes());
 }
 
-// It would be the registrar of such a list, and so may have said that it has passed all on. Failing
-// that, each list had three holders at the last write-off, or all that were established.
+// The machines that have failed or are aside.
+MachineSet Gossip::unseated() const {
+  MachineSet found = roster_.final();
+  for (MachineId id = 0; id < found.size(); ++id) found[id] |= directory_.is_aside(id);
+  return found;
+}
+
+void Gossip::follow_rest(MachineId machine, const Heartbeat& heartbeat) {
+  if (heartbeat.lists_rested == 0 || heartbeat.view < followed_view_) return;
+  const std::uint32_t present = turnover();
+  if (heartbeat.lists_rested < present) return;
+  Losses& followed = lists_rested_[machine];
+  if (followed.turnover != present) followed = {unseated(), directory_.seat_changes(), present};
+}
+
+// Each of its lists had three holders, or all that were established, when it last said that it had
+// passed them on. Failing that, it was so at the last write-off.
 bool Gossip::may_have_only_list(MachineId machine) const {
   const auto rested = lists_rested_.find(machine);
-  if (rested != lists_rested_.end() && rested->second == turnover()) return false;
-  MachineSet lost = recent_losses().set(machine);
-  MachineSet others = ~(lost | roster_.final());
+  const Losses& followed = rested == lists_rested_.end() ? written_off_ : rested->second;
+  if (rested != lists_rested_.end() && followed.turnover == turnover()) return false;
+  MachineSet lost = losses_since(followed).set(machine);
+  MachineSet others = ~(lost | unseated());
   others.resize(established_.machines);
   for_each_machine(MachineSet(lost),
                    [&](MachineId each) { lost[each] = !directory_.has_retired(each); });
@@ -44,24 +58,35 @@ bool Gossip::may_have_only_list(MachineId machine) const {
 
 // A machine may have its new seat before everybody has found it live.
 void Gossip::change_seat(MachineId machine, Time now) {
-  if (directory_.absentee() == machine) last_return_ = {machine, now};
+  std::erase_if(returned_at_,
+                [&](const auto& each) { return now - each.second >= timing::kHarmless; });
+  if (directory_.is_aside(machine)) returned_at_[machine] = now;
+  is_told_aside_ &= machine != self_;
   directory_.change_seat(machine, views_.members().size());
 }
 
+// A second would cost the first its way of outliving all the others: see Machine::seat_changed().
+// That is worth it only with teams, where a second silence puts off the first one's expulsion.
+std::optional<MachineId> Gossip::next_absentee(Time now) const {
+  if (!has_checkpoints_ || detector_.silent().none() || !roster_.has_had_majority(now)) return {};
+  const MachineSet silent = detector_.silent() & views_.electorate();
+  const MachineSet aside = unseated() - roster_.final();
+  if (!directory_.start().has_teams() && (silent.count() != 1 || aside.any())) return {};
+  std::optional<MachineId> found;
+  for_each_machine(silent - aside, [&](MachineId machine) {
+    const auto back = returned_at_.find(machine);
+    const bool is_just_back = back != returned_at_.end() && now - back->second < timing::kHarmless;
+    if (!found && !is_just_back && !may_have_only_list(machine)) found = machine;
+  });
+  return found;
+}
+
+// The view that a lifeline told of may have been lost with all who knew it.
 void Gossip::wish_for_seats(Time now) {
   wishes().seats.clear();
-  SeatWish wish{directory_.seat_changes(), self_};
-  if (directory_.absentee() != self_) {
-    if (!has_checkpoints_ || detector_.silent().none() || !roster_.has_had_majority(now)) return;
-    const MachineSet silent = (detector_.silent() & views_.electorate()) - roster_.final();
-    wish.machine = static_cast<MachineId>(silent.find_first());
-    const bool is_just_back =
-        wish.machine == last_return_.first && now < last_return_.second + timing::kHarmless;
-    if (silent.count() != 1 || is_just_back || wish.machine == self_ ||
-        wish.machine == directory_.absentee() || may_have_only_list(wish.machine)) {
-      return;
-    }
-  }
+  const auto machine = directory_.is_aside(self_) || is_told_aside_ ? self_ : next_absentee(now);
+  if (!machine) return;
+  const SeatWish wish{directory_.seat_changes(), *machine};
   if (may_change_seat(wish)) wishes().seats = {wish};
 }
 

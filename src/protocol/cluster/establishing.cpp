@@ -27,12 +27,12 @@ Gossip::Seats Gossip::to_be_established() const {
   return end;
 }
 
-// The machines that have failed or changed seats since the last were written off.
-MachineSet Gossip::recent_losses() const {
-  MachineSet lost = written_off_;
+// The machines that have failed or changed seats since.
+MachineSet Gossip::losses_since(const Losses& known) const {
+  MachineSet lost = known.machines;
   lost.resize(roster_.final().size());
   lost = roster_.final() - lost;
-  for (std::uint32_t index = written_off_changes_; index < directory_.seat_changes(); ++index)
+  for (std::uint32_t index = known.seat_changes; index < directory_.seat_changes(); ++index)
     lost.set(directory_.seat_change(index).machine);
   return lost;
 }
@@ -40,7 +40,8 @@ MachineSet Gossip::recent_losses() const {
 // A few losses call for no census, but they may keep a machine from being set aside.
 bool Gossip::wants_calm_rounds() const {
   return to_be_established() > established_ ||
-         recent_losses().count() > (has_checkpoints_ ? 0 : checkpoint::Layout::kSuccessors);
+         losses_since(written_off_).count() >
+             (has_checkpoints_ ? 0 : checkpoint::Layout::kSuccessors);
 }
 
 void Gossip::count_calm_round(Time now) {
@@ -52,10 +53,9 @@ void Gossip::count_calm_round(Time now) {
   if (calm_rounds_ < kRoundsToSpread) return;
   if (end > established_)
     learn({NewsItem::Kind::kEstablished, end.machines - 1, 0, end.returns}, now);
-  if (recent_losses().none()) return;
-  written_off_ = roster_.final();
+  if (losses_since(written_off_).none()) return;
+  written_off_ = {roster_.final(), directory_.seat_changes()};
   lists_rested_.clear();
-  written_off_changes_ = directory_.seat_changes();
   owner_.write_off_failures();
 }
 

@@ -10,6 +10,9 @@ namespace {
 constexpr int kFlushesPerTick = 3;
 constexpr int kBatchesAtOnce = 4;
 constexpr int kAmendmentsAtOnce = 16;
+// A machine that wakes may find many past views waiting. After this many in a tick it leaves its next ballot
+// to the next, and after far more it passes none on.
+constexpr int kMostMissedViews = 16;
 
 }  // namespace
 
@@ -66,7 +69,10 @@ void Gossip::receive_view(const View& view, Time now, Age age) {
   // It cannot pass on a view that may remove machines which it does not know.
   const bool follows_gap = view.amendments > amendments() + (view.changes.empty() ? 0 : 1);
   if (follows_gap && view.removed[self_]) follow_own_removal();
-  if (!is_expelled() && views_.receive(view)) follow_views(now, age);
+  const bool has_voted = views_.ballot() && views_.ballot()->accepting;
+  if (is_expelled() || !views_.receive(view)) return;
+  missed_views_ += has_voted ? 0 : 1;
+  follow_views(now, age);
 }
 
 void Gossip::send_views_after(std::uint32_t known, MachineId to) {
@@ -113,8 +119,7 @@ void Gossip::receive_parting(const Parting& parting, Time now) {
 void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now) {
   const Time clock_before = detector_.shared_clock(now);
   detector_.receive(from, heartbeat, now);
-  if (heartbeat.lists_rested != 0 && heartbeat.lists_rested >= turnover())
-    lists_rested_[from] = heartbeat.lists_rested;
+  follow_rest(from, heartbeat);
   // An overloaded machine may run for too short a time to wait for any heartbeat's turn.
   const bool has_slept = detector_.shared_clock(now) - clock_before > timing::kLinkLimit;
   if (has_slept || (detector_.silent()[from] && now >= next_quick_reply_)) {
@@ -203,7 +208,7 @@ void Gossip::follow_views(Time now, Age age) {
   followed_view_ = views_.view();
   const View entered = view();
   // On the old links, which may lead to the machines that it removes.
-  if (age == Age::kFresh) flood({.view = entered});
+  if (age == Age::kFresh && missed_views_ <= 3 * kMostMissedViews) flood({.view = entered});
   follow_machine_changes(entered.changes, now);
   follow_removals(now);
   if (!is_expelled()) record(entered, now);
@@ -250,7 +255,7 @@ void Gossip::review(Time now) {
 }
 
 void Gossip::watch(Time now) {
-  flushes_ = 0;
+  flushes_ = missed_views_ = 0;
   if (detector_.tick(now)) overlay_.relink(roster_.final());
   roster_.review(now);
   // Its side may yet regain a majority, which must then expel it.
@@ -271,6 +276,7 @@ void Gossip::wish_end(const WorldEnd& end, Time now) {
 // Every machine comes to wish for a world's end, so that is left to the lowest at first.
 void Gossip::propose(Time now) {
   wish_for_seats(now);
+  if (missed_views_ > kMostMissedViews) return;
   const bool is_calm = !views_.ballot() && roster_.live() == views_.members() &&
                        stalls_.involved(roster_.final(), now).none() && roster_.resigned().none();
   if ((is_calm && wishes().empty()) || roster_.has_resigned() || is_expelled()) return;

@@ -81,6 +81,10 @@ class Gossip {
 
   // From now on, this machine asks for a silent one to be set aside.
   void note_checkpoints() { has_checkpoints_ = true; }
+  // It was set aside by that many changes of seats.
+  void note_told_aside(std::uint32_t changes) {
+    is_told_aside_ |= changes > directory_.seat_changes();
+  }
   // Counts the joins, failures and changes of seats, each of which moves lists.
   std::uint32_t turnover() const;
   bool may_be_moving_lists() const { return own_lists_rested_ != turnover(); }
@@ -129,6 +133,13 @@ class Gossip {
     auto operator<=>(const Seats&) const = default;
   };
 
+  // Those that had come about by some moment.
+  struct Losses {
+    MachineSet machines;
+    std::uint32_t seat_changes = 0;
+    std::uint32_t turnover = 0;
+  };
+
   void receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now);
   void receive_parting(const Parting& parting, Time now);
   void receive_from_parted(MachineId from, const Datagram& datagram, Time now);
@@ -163,7 +174,10 @@ class Gossip {
   void change_seat(MachineId machine, Time now);
   void wish_for_seats(Time now);
   bool may_have_only_list(MachineId machine) const;
-  MachineSet recent_losses() const;
+  std::optional<MachineId> next_absentee(Time now) const;
+  void follow_rest(MachineId machine, const Heartbeat& heartbeat);
+  MachineSet unseated() const;
+  MachineSet losses_since(const Losses& known) const;
   Seats to_be_established() const;
   bool wants_calm_rounds() const;
   void count_calm_round(Time now);
@@ -183,17 +197,18 @@ class Gossip {
   Seats established_{static_cast<MachineId>(directory_.start().machines.size())};
   std::array<std::size_t, 6> known_in_round_{};  // of machines, in the last that it joined
   int calm_rounds_ = 0;                          // in a row in which that was the same
-  MachineSet written_off_;
-  std::uint32_t written_off_changes_ = 0;  // of seats
+  Losses written_off_;
   bool has_checkpoints_ = false;
-  std::uint32_t own_lists_rested_ = 0;  // see Heartbeat
-  std::map<MachineId, std::uint32_t> lists_rested_;
-  std::pair<MachineId, Time> last_return_{self_, Time{}};
+  bool is_told_aside_ = false;                // and has yet to enter a view that says so
+  std::uint32_t own_lists_rested_ = 0;        // see Heartbeat
+  std::map<MachineId, Losses> lists_rested_;  // after which each neighbour's last had
+  std::map<MachineId, Time> returned_at_;
   std::uint32_t followed_view_ = 0;
   std::deque<Amendment> amendments_;  // that some member may lack
   std::size_t amendments_made_ = 0;
   Time ends_wished_at_{};  // or the last was granted
   int flushes_ = 0;        // since the last tick
+  int missed_views_ = 0;  // likewise
   Time next_quick_reply_ = Time::min();
   std::minstd_rand random_;
 

@@ -528,6 +528,10 @@ void Membership::note_lists_rested(std::uint32_t turnover, Time /*now*/) {
   parts_->gossip.note_lists_rested(turnover);
 }
 
+void Membership::note_told_aside(std::uint32_t seat_changes, Time /*now*/) {
+  parts_->gossip.note_told_aside(seat_changes);
+}
+
 void Membership::close_slots(Time now) {
   if (parts_->termination.is_running()) {
     parts_->gossip.learn({NewsItem::Kind::kClosed, parts_->self}, now);

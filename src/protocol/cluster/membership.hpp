@@ -280,10 +280,11 @@ class Membership {
   void stop_teams(Time now);
   // No request will choose this machine any more.
   void close_slots(Time now);
-  // These replace this machine's earlier wishes, though a ballot may still have one of those.
   // A store here is in use, and may come to wait for a silent machine: see cluster/absences.cpp.
   void note_checkpoints(Time now);
   void note_lists_rested(std::uint32_t turnover, Time now);
+  void note_told_aside(std::uint32_t seat_changes, Time now);
+  // These replace this machine's earlier wishes, though a ballot may still have one of those.
   void wish_placements(const std::vector<mirror::Placement>& placements, Time now);
 
   // Asks for a machine to be added. Unless the job ends first, that happens or is refused. A

@@ -120,7 +120,8 @@ bool Roster::is_one_fault(const MachineSet& silent) const {
 // The silent machines that need not be given --expel-after, since their ranks start again elsewhere
 // and nothing that was saved goes with them. An eviction counts only if it cannot have got through.
 MachineSet Roster::dispensable(Time now) const {
-  MachineSet found = silent_for(timing::kEarlyExpelAfter, now);
+  MachineSet found =
+      silent_for(timing::kEarlyExpelAfter - timing::kStampLag + timing::kUsualStampLag, now);
   if (found.none() || now < repairs_until_ || !is_one_fault(detector_.silent()))
     return found.reset();
   if (directory_.start().has_teams()) return found;

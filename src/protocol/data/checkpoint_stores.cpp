@@ -150,14 +150,17 @@ CheckpointStores::Local& CheckpointStores::store_of(SlotId slot) {
 void CheckpointStores::bring_up_to_date(Local& held) {
   if (held.machines == context_.directory.machines() && held.changes == changes_.load()) return;
   held.turn->stop_writing();
-  std::vector<std::pair<MachineId, Readiness>> changed;
+  std::vector<std::tuple<MachineId, MachineState, Readiness>> changed;
   std::vector<MachineId> written_off;
   const auto note = [&](MachineId machine) {
     if (written_off_.contains(machine)) written_off.push_back(machine);
-    changed.emplace_back(machine, !context_.directory.has_joined(machine) ? Readiness::kJoining
-                                  : draining_.contains(machine)           ? Readiness::kDraining
-                                  : slow_.contains(machine)               ? Readiness::kSlow
-                                                                          : Readiness::kReady);
+    MachineState state = context_.state(machine);
+    if (hides_crashes_ && state == MachineState::kCrashed) state = MachineState::kUnreachable;
+    changed.emplace_back(machine, state,
+                         !context_.directory.has_joined(machine) ? Readiness::kJoining
+                         : draining_.contains(machine)           ? Readiness::kDraining
+                         : slow_.contains(machine)               ? Readiness::kSlow
+                                                                 : Readiness::kReady);
   };
   std::unique_lock lock(mutex_);
   for (const auto& [machine, change] : last_change_) {
@@ -170,9 +173,8 @@ void CheckpointStores::bring_up_to_date(Local& held) {
   const std::uint32_t seat_changes = seat_changes_;
   const std::uint32_t written_off_changes = written_off_changes_;
   lock.unlock();
-  for (const auto& [machine, readiness] : changed) {
-    held.store.machine_changed(machine, context_.state(machine), readiness);
-  }
+  for (const auto& [machine, state, readiness] : changed)
+    held.store.machine_changed(machine, state, readiness);
   for (const MachineId machine : written_off) held.store.write_off(machine);
   held.store.set_seat_changes(seat_changes);
   held.store.write_off_seat_changes(written_off_changes);
@@ -380,6 +382,21 @@ void CheckpointStores::set_count(std::uint32_t& count, std::uint32_t value) {
     if (std::exchange(count, value) == value) return;
   }
   machine_changed(context_.self);
+}
+
+void CheckpointStores::hide_crashes_ahead_of(std::uint32_t seat_changes) {
+  const std::lock_guard lock(mutex_);
+  hides_crashes_ |= seat_changes > seat_changes_;
+}
+
+void CheckpointStores::reveal_crashes() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!std::exchange(hides_crashes_, false)) return;
+  }
+  for (MachineId machine = 0; machine < context_.directory.machines(); ++machine) {
+    if (context_.state(machine) == MachineState::kCrashed) machine_changed(machine);
+  }
 }
 
 void CheckpointStores::write_off_failures(std::uint32_t seat_changes) {

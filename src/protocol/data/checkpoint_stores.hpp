@@ -68,6 +68,10 @@ class CheckpointStores {
   void set_established(std::uint32_t seats) { set_count(established_, seats); }
   void set_seat_changes(std::uint32_t count) { set_count(seat_changes_, count); }
   // All that the data path has been told of, and so many changes of seats.
+  // This machine has been set aside by that many changes of seats. Until the stores have left their
+  // seats, they must not do without any other machine.
+  void hide_crashes_ahead_of(std::uint32_t seat_changes);
+  void reveal_crashes();
   void write_off_failures(std::uint32_t seat_changes);
   // Every list here is held by those that the news so far calls for.
   bool are_lists_at_rest();
@@ -137,6 +141,7 @@ class CheckpointStores {
   std::uint32_t established_ = 0;  // seats
   std::uint32_t seat_changes_ = 0;
   std::uint32_t written_off_changes_ = 0;  // of those
+  bool hides_crashes_ = false;
 };
 
 }  // namespace tidelock::protocol
