@@ -82,6 +82,8 @@ struct CheckpointOffer {
   std::uint64_t machines = 0;  // of its communicator
   std::int64_t resident = 0;   // all of its own memory, for kReserve
   std::int64_t drag_ns = 0;    // by how much else its last save held its steps back
+  // For how long a save that began now would be safe before its task is done, or -1 if unknown.
+  std::int64_t useful_ns = -1;
 };
 
 inline constexpr std::uint32_t kNoTeam = UINT32_MAX;

@@ -177,6 +177,35 @@ std::int64_t seconds_advised(Pacer& pacer, Time now) {
   return std::chrono::round<std::chrono::seconds>(interval).count();
 }
 
+// There is a loss in 4,140 s, and a save costs 1 s.
+TEST(CheckpointPacer, SavesNearATasksEndOnlyWhatIsWorthIt) {
+  Pacer pacer(-1s, 0s, [](std::size_t) { return true; });
+  const auto seconds = [&](Time useful) {
+    const wire::CheckpointOffer offer{.pause_ns = Time(1s).count(), .useful_ns = useful.count()};
+    return std::chrono::round<std::chrono::seconds>(pacer.advise(0, offer, 540s).value()).count();
+  };
+  EXPECT_EQ(seconds(-1ns), 91);
+  EXPECT_EQ(seconds(100s), 91);
+  EXPECT_EQ(seconds(20s), 207);
+  EXPECT_EQ(seconds(0s), 600);
+  pacer.ask_to_save(0);
+  EXPECT_FALSE(pacer.advise(0, {.useful_ns = 0}, 540s));
+}
+
+TEST(CheckpointPacer, GuessesAFirstCostFromAllOfTheMachinesRanks) {
+  Pacer pacer(-1s, 0s, [](std::size_t) { return true; });
+  const wire::CheckpointOffer offer{.bytes = 4'000'000};
+  const Time alone = pacer.advise(0, offer, 0s).value();
+  std::set<Time> crowded;
+  for (Rank rank = 1; rank < 100; ++rank) pacer.advise(rank, offer, 0s);
+  for (const char* name : {"a", "b", "c"})
+    crowded.insert(pacer.advise(0, offer, 0s, Name::of(name)).value());
+  EXPECT_EQ(crowded.size(), 3);
+  EXPECT_GT(*crowded.begin(), 4 * alone);
+  for (Rank rank = 1; rank < 100; ++rank) pacer.rank_ended(rank);
+  EXPECT_EQ(pacer.advise(0, offer, 0s), alone);
+}
+
 TEST(CheckpointPacer, CountsLossesOnLiveMachines) {
   Pacer pacer(-1s, 0s, [](std::size_t) { return true; });
   pacer.count_machines(16, 0, 0s);

@@ -61,6 +61,9 @@ struct Series {
   std::int64_t left = 1;
   Time met_at{};
   Time saved_at{};
+  std::int64_t step = 0;  // of the last offer
+  std::int64_t first_step = 0;
+  Time began_at{};
   bool is_claimed = false;  // as offered
   bool is_put_off = false;  // its save, at the last meeting
   Drag drag;
@@ -73,6 +76,8 @@ struct Offers {
   std::list<Series> series;         // the last to have met is first
   Time pause{};                     // of the last save
   Time drag{};                      // likewise
+  Time until_safe{};                // likewise
+  std::optional<Series> last_task;  // that was done
   std::optional<OfferedSave> save;  // kept until every member has its result
 };
 
@@ -125,16 +130,32 @@ Offers& offers_on(Comm& comm) {
   return offers;
 }
 
-Series& bring_to_front(Offers& offers, const Name& name, Time now) {
+Series& bring_to_front(Offers& offers, const Name& name, std::int64_t step, Time now) {
   std::list<Series>& all = offers.series;
   const auto found = std::ranges::find(all, name, &Series::name);
   if (found != all.end()) {
     all.splice(all.begin(), all, found);
   } else {
-    all.push_front({.name = name, .met_at = now - kMeetEvery, .saved_at = now});
+    all.push_front({.name = name, .met_at = now - kMeetEvery, .saved_at = now, .first_step = step, .began_at = now});
     if (all.size() > kMostNames) all.pop_back();
   }
+  all.front().step = step;
   return all.front();
+}
+
+// A task is taken to end at the same step as the last of its queue, until it has passed that.
+std::int64_t useful_ns(const Offers& offers, const Series& series, Time now) {
+  const auto queue_of = [](const Name& name) {
+    return name.text().substr(0, name.text().rfind('/'));
+  };
+  const std::optional<Series>& last = offers.last_task;
+  if (!last || queue_of(last->name) != queue_of(series.name) || series.step > last->step ||
+      series.step <= series.first_step) {
+    return -1;
+  }
+  const auto left = (now - series.began_at) * static_cast<double>(last->step - series.step) /
+                    static_cast<double>(series.step - series.first_step);
+  return static_cast<std::int64_t>(std::clamp((left - offers.until_safe).count(), 0.0, 1e18));
 }
 
 // Returns false if some machine needs its memory for another group's save. Unless this one is
@@ -172,12 +193,14 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
   note_offers();
   const Time now = read_clock();
   Offers& offers = offers_on(comm);
-  Series& series = bring_to_front(offers, checkpoint::checked_name(name), now);
+  Series& series = bring_to_front(offers, checkpoint::checked_name(name), step, now);
   series.left = 1;  // so that an error comes again
+  if (offers.save && offers.save->name() == series.name) offers.until_safe = now - series.saved_at;
   const wire::CheckpointOffer offer{.bytes = protected_bytes(),
                                     .pause_ns = offers.pause.count(),
                                     .machines = offers.machines,
-                                    .drag_ns = offers.drag.count()};
+                                    .drag_ns = offers.drag.count(),
+.useful_ns = useful_ns(offers, series, now)};
   std::optional<port::Unhurried> unhurried(std::in_place);
   const Time advice(
       CheckpointCall(
@@ -226,7 +249,8 @@ void offer(Comm& comm, const char* name, std::int64_t step) {
   if (step < 0) throw Error(MPI_ERR_ARG, "step {} is negative", step);
   port::note_step(step);
   Series* series = find_series(comm, name);
-  if (series == nullptr || --series->left == 0) meet(comm, name, step);
+  if (series == nullptr || --series->left == 0) return meet(comm, name, step);
+  series->step = step;
 }
 
 void restart_interval(const Comm& comm, std::string_view name) {
@@ -244,6 +268,8 @@ void settle_saves(std::string_view name) {
 void abandon_saves(std::string_view name) {
   for (auto& [context, offers] : by_comm) {
     if (offers.save && offers.save->name().text() == name) offers.save.reset();
+    const auto task = std::ranges::find(offers.series, Name::of(name), &Series::name);
+    if (task != offers.series.end()) offers.last_task = *task;
   }
   end_series(name);
 }

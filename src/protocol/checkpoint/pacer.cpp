@@ -34,15 +34,16 @@ constexpr double kBytesPerSecond = 500e6;
 constexpr double kLargeBytesPerSecond = 60e6;  // for the rest of a large state
 
 // Most of a large state's cost is in its transfers, which slow the group down and their receivers
-// about as much. A small one's are too brief to show among the steps.
-Seconds cost_of(const wire::CheckpointOffer& offer, Time work) {
+// about as much. A small one's are too brief to show among the steps. A machine's ranks
+// share its cores and its link, so a first guess goes by `all_bytes`, which they have together.
+Seconds cost_of(const wire::CheckpointOffer& offer, Time work, std::uint64_t all_bytes) {
   const bool is_large = offer.bytes >= kLargeSegment;
   if (offer.pause_ns > 0)
     return Time(offer.pause_ns) +
            std::max(Seconds(work), Seconds(Time(offer.drag_ns)) * (is_large ? 2 : 0));
-  const auto first = static_cast<double>(std::clamp<std::int64_t>(offer.bytes, 0, kLargeSegment));
-  const double rest = is_large ? static_cast<double>(offer.bytes) - first : 0;
-  return kPerSave + Seconds(first / kBytesPerSecond + rest / kLargeBytesPerSecond);
+  const auto rest = static_cast<double>(is_large ? offer.bytes - kLargeSegment : 0);
+  return kPerSave + Seconds(std::max(static_cast<double>(all_bytes) / kBytesPerSecond,
+                                     rest / kLargeBytesPerSecond));
 }
 
 }  // namespace
@@ -104,7 +105,8 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
                                   const wire::CheckpointName& name) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
-  saver.bytes = std::clamp<std::int64_t>(offer.bytes, 0, INT64_MAX >> 16);
+  offered_ -= std::exchange(saver.bytes, std::clamp<std::int64_t>(offer.bytes, 0, INT64_MAX >> 16));
+  offered_ += saver.bytes;
   if (!std::exchange(saver.offers, true) && is_over_) ask(saver);
   const Series& series = note_meeting(saver, name, now);
   if (series.is_asked) return std::nullopt;
@@ -120,10 +122,14 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
   const Seconds between_losses =
       1 / std::max(strikes / (age + kHeadStart).count(), exposure / (age + kCalmBefore).count()) *
       1s;
-  Seconds best(std::sqrt(2 * cost_of(offer, saver.last_work).count() * between_losses.count()));
-  // Groups that began together would all want memory for their drafts at once, ever after.
-  if (offer.bytes >= kLargeSegment && !series.has_saved)
+  const Seconds cost = cost_of(offer, saver.last_work, offered_);
+  Seconds best(std::sqrt(2 * cost.count() * between_losses.count()));
+  // Groups that began together would all want the cores and memory at once, ever after.
+  if (!series.has_saved && std::cmp_greater_equal(offered_, kLargeSegment))
     best *= 0.5 + static_cast<double>(scramble(hash_of(name)) % 1000) / 1000;
+  // A save must be likely to keep more work than it costs, before its task ends.
+  if (offer.useful_ns >= 0)
+    best = std::max(best, between_losses * (cost / std::max(Time(offer.useful_ns), Time(1))));
   return std::chrono::duration_cast<Time>(std::clamp(best, kShortest, kLongest));
 }
 
@@ -205,7 +211,7 @@ void Pacer::give_way(Rank rank, ContextId call, Time spent, Time now) {
 
 void Pacer::rank_ended(Rank rank) {
   const std::lock_guard lock(mutex_);
-  savers_.erase(rank);
+  if (const auto ended = savers_.extract(rank)) offered_ -= ended.mapped().bytes;
 }
 
 bool Pacer::offers(Rank rank) {

@@ -121,6 +121,7 @@ class Pacer {
   std::size_t ranks_lost_ = 0;
   Time rank_lost_at_ = Time::min();
   double setbacks_ = 0;
+  std::uint64_t offered_ = 0;  // the bytes of all savers
   std::map<Rank, Saver> savers_;
   std::map<ContextId, Waiter> waiters_;
 };
