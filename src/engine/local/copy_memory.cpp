@@ -7,6 +7,7 @@
 #include <atomic>
 #include <filesystem>
 #include <fstream>
+#include <mutex>
 
 #include "base/memory_limits.hpp"
 #include "engine/local/control_groups.hpp"
@@ -47,6 +48,39 @@ bool may_take(std::size_t bytes) {
   return room;
 }
 
+std::byte* map(std::size_t bytes) {
+  const std::size_t alignment = bytes < kHugePage ? 0 : kHugePage;
+  const std::size_t wide = whole_pages(bytes) + alignment;
+  void* place = mmap(nullptr, wide, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (place == MAP_FAILED) return nullptr;
+  // The highest aligned part, which adjoins the last block, so that the kernel joins their
+  // mappings.
+  auto* const low = static_cast<std::byte*>(place);
+  const std::size_t below =
+      alignment == 0 ? 0 : alignment - reinterpret_cast<std::uintptr_t>(low) % alignment;
+  if (below > 0) munmap(low, below);
+  if (below < alignment) munmap(low + below + whole_pages(bytes), alignment - below);
+  madvise(low + below, bytes, MADV_HUGEPAGE);
+  madvise(low + below, bytes, MADV_DONTDUMP);
+  return low + below;
+}
+
+// A change of a mapping waits for all its page faults, and holds up the next. So threads that each
+// mapped their own pages would take turns. Under a limit, unused addresses count.
+std::byte* map_huge_page() {
+  static std::mutex mutex;
+  static std::byte* pages = nullptr;
+  static std::size_t left = 0;
+  const std::lock_guard lock(mutex);
+  if (left == 0) {
+    const std::size_t at_once = memory_limits().empty() ? 64 : 1;
+    pages = map(at_once * kHugePage);
+    if (pages == nullptr) return nullptr;
+    left = at_once;
+  }
+  return pages + --left * kHugePage;
+}
+
 }  // namespace
 
 bool has_room_for(std::int64_t bytes) {
@@ -71,22 +105,11 @@ protocol::checkpoint::Block allocate_for_copies(std::size_t bytes) {
   if (!may_take(bytes)) return nullptr;
   if (bytes < kLeastMapped)
     return {new (std::nothrow) std::byte[bytes], std::default_delete<std::byte[]>()};
-  const std::size_t alignment = bytes < kHugePage ? 0 : kHugePage;
-  const std::size_t wide = whole_pages(bytes) + alignment;
-  void* place = mmap(nullptr, wide, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (place == MAP_FAILED) return nullptr;
-  // The highest aligned part, which adjoins the last block, so that the kernel joins their
-  // mappings.
-  auto* const low = static_cast<std::byte*>(place);
-  const std::size_t below =
-      alignment == 0 ? 0 : alignment - reinterpret_cast<std::uintptr_t>(low) % alignment;
-  if (below > 0) munmap(low, below);
-  if (below < alignment) munmap(low + below + whole_pages(bytes), alignment - below);
-  madvise(low + below, bytes, MADV_HUGEPAGE);
-  madvise(low + below, bytes, MADV_DONTDUMP);
+  std::byte* const block = bytes == kHugePage ? map_huge_page() : map(bytes);
+  if (block == nullptr) return nullptr;
   // Many stores fill their blocks by turns, and may_take() sees only the pages that are in use.
-  for (std::size_t at = 0, page = whole_pages(1); at < bytes; at += page) low[below + at] = {};
-  return {low + below, [bytes](std::byte* block) { munmap(block, bytes); }};
+  for (std::size_t at = 0, page = whole_pages(1); at < bytes; at += page) block[at] = {};
+  return {block, [bytes](std::byte* freed) { munmap(freed, bytes); }};
 }
 
 }  // namespace tidelock::engine

@@ -136,7 +136,11 @@ Series& bring_to_front(Offers& offers, const Name& name, std::int64_t step, Time
   if (found != all.end()) {
     all.splice(all.begin(), all, found);
   } else {
-    all.push_front({.name = name, .met_at = now - kMeetEvery, .saved_at = now, .first_step = step, .began_at = now});
+    all.push_front({.name = name,
+                    .met_at = now - kMeetEvery,
+                    .saved_at = now,
+                    .first_step = step,
+                    .began_at = now});
     if (all.size() > kMostNames) all.pop_back();
   }
   all.front().step = step;
@@ -200,7 +204,7 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
                                     .pause_ns = offers.pause.count(),
                                     .machines = offers.machines,
                                     .drag_ns = offers.drag.count(),
-.useful_ns = useful_ns(offers, series, now)};
+                                    .useful_ns = useful_ns(offers, series, now)};
   std::optional<port::Unhurried> unhurried(std::in_place);
   const Time advice(
       CheckpointCall(
