@@ -70,8 +70,8 @@ class Outcome:
         self.struck = Counter(strike["host"] for strike in strikes)
         stops = [stop for record in records for stop in record.get("stopped", [])]
         self.losses = losses_of(strikes + stops, events)
-        sick = {name for record in records for name in record["slowed"]} | set(self.struck)
-        sick |= {stop["host"] for stop in stops}
+        slowed = {name for record in records for name in record["slowed"]}
+        sick = slowed | set(self.struck) | {stop["host"] for stop in stops}
         # A host that was struck saw little, and may have come back to a job that had ended.
         whole = [record for record in records if not record["struck"]] or records
         self.status = max(abs(record["status"]) for record in whole)
@@ -84,7 +84,8 @@ class Outcome:
         lost_seconds = lost_team_seconds(events, self.summary["start_time"] + busy)
         self.lost_shares = {name: lost_seconds[name] / (teams * busy) for name in LOST}
         lost = {event["machine"]: event["host"] for event in events if event["event"] in LOSSES}
-        self.healthy_machines_lost = (Counter(lost.values()) - self.struck).total()
+        unslowed = Counter(host for host in lost.values() if host not in slowed)
+        self.healthy_machines_lost = (unslowed - self.struck).total()
         # A rank of a struck team may exit with its call's error before it is killed.
         failed = [
             event
