@@ -24,7 +24,7 @@ host off for --away, or cut its power and then give it the command again, from t
 # 16 teams with 256 MiB of noise in each rank, for hosts of eight cores and 32 GiB.
 FULL: dict[str, object] = {"slots": 32, "team_size": 256, "team_span": 0, "spare_machines": 4}
 FULL |= {"rack": 0, "slow_at": 0, "stop_at": 3, "twice_at": 6}
-FULL |= {"model": "--tile 625 --noise --steps 1600 --members 16"}
+FULL |= {"model": "--tile 625 --noise --steps 400 --members 32"}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -51,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--disk", action="store_true", help="also save to disk, under --results")
     add("--time-limit", type=float, default=1800, help="seconds, for each run")
     add("--interval", type=float, default=60, help="seconds between losses")
+    add("--first-at", type=float, help="seconds until the first loss; None for --interval")
     add("--random", action="store_true", help="draw the gaps and kinds; else they take turns")
     add("--only", choices=["kill", "silence"], help="the kind of every loss")
     add("--away", type=float, default=60, help="seconds until a lost machine comes back")

@@ -50,7 +50,7 @@ class Hosts:
 def plan_strikes(settings: argparse.Namespace) -> list[Strike]:
     chance, hosts = random.Random(settings.seed), Hosts(settings)
     strikes: list[Strike] = []
-    at = 0.0
+    at = settings.first_at - settings.interval if settings.first_at else 0.0
     for loss in range(1, settings.losses + 1):
         if loss == settings.twice_at:  # it is one more, and keeps the others' beat
             hosts.advance(soon := at + settings.twice_after)

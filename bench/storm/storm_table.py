@@ -61,6 +61,9 @@ class Outcome:
         if settings.self and len(records) < len(settings.hosts):
             sys.exit(f"{folder} has the records of only {len(records)} hosts")
         self.summary = json.loads((folder / "summary.json").read_text())
+        self.summary.setdefault("steps", model_of(settings).steps)
+        self.answers = self.summary.get("answers_of_first_members", {})
+        self.answers[str(self.summary["members"])] = self.summary["answer"]
         events = [
             json.loads(line)
             for path in folder.glob("hosts/*/events")
@@ -135,8 +138,7 @@ def print_table(settings: argparse.Namespace, runs: list[Outcome]) -> None:
     figure("Steps a second that count, while all teams have work", RATE)
     row("**Goodput**", lambda run: f"{goodput(run):.1%}", "over the calm runs' mean")
     if bound := bound_of(settings):
-        steps = model_of(settings).steps
-        limits = {run: run.summary["members"] * steps / bound for run in runs}
+        limits = {run: run.summary["members"] * run.summary["steps"] / bound for run in runs}
         how = f"all steps at the bare program's {bound:.0f} a second"
         how += "" if has_pods(settings) else ", with nothing sent"
         row("The limit, s", lambda run: f"{limits[run]:.1f}", how)
@@ -211,12 +213,18 @@ def compare(settings: argparse.Namespace) -> bool:
     print(f"Healthy machines lost: {sum(run.healthy_machines_lost for run in runs)}.", end=" ")
     print(f"Healthy ranks lost: {sum(run.healthy_ranks_lost for run in runs)}.", end=" ")
     print(f"Healthy teams ended or moved: {sum(run.healthy_teams_ended for run in runs)}.")
-    # A second calm run may be shorter, since it only shows how the machines have drifted.
-    is_right = all(
-        run.summary["answer"] == storm.summary["answer"]
+    # A calm run may be shorter. It then shows only a part of the answer, or none.
+    shared = [
+        (int(count), answer == storm.answers[count])
         for run in runs
-        if run is runs[0] or run.summary["members"] == storm.summary["members"]
-    )
-    print("The answers are", "the same," if is_right else "DIFFERENT,", end=" ")
+        for count, answer in run.answers.items()
+        if run is not storm and run.summary["steps"] == storm.summary["steps"]
+        if count in storm.answers
+    ]
+    is_right = bool(shared) and all(is_same for _, is_same in shared)
+    verdict = "the same" if is_right else "DIFFERENT" if shared else "NOT COMPARABLE"
+    if 0 < (checked := max((count for count, _ in shared), default=0)) < storm.summary["members"]:
+        verdict += f" for the first {checked} of {storm.summary['members']} members"
+    print(f"The answers are {verdict},", end=" ")
     print(f"and the statuses {', '.join(str(run.status) for run in runs)}.")
     return is_right and all(run.is_clean() for run in runs)

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 from argparse import Namespace
 from pathlib import Path
@@ -18,7 +19,7 @@ def plan(monkeypatch):
 
     usual = {"machines": 32, "spare_machines": 10, "rack": 8, "slow_at": 6, "losses": 200}
     usual |= {"interval": 60, "away": 60, "time_limit": 1e6, "random": False, "only": None}
-    usual |= {"stop_at": 0, "twice_at": 0, "twice_after": 10}
+    usual |= {"stop_at": 0, "twice_at": 0, "twice_after": 10, "first_at": None}
     return lambda **settings: plan_strikes(Namespace(**usual | settings))
 
 
@@ -96,6 +97,23 @@ def test_the_verdict_notices_a_healthy_rank_that_was_lost(mpi, tmp_path, design)
         print(json.dumps(failure), file=events)
     done = storm("--stages", "compare")
     assert done.returncode == 1 and "Healthy ranks lost: 1." in done.stdout, done
+
+
+def test_a_shorter_calm_run_vouches_only_for_its_own_members(mpi, tmp_path):
+    def storm(stage, model):
+        command = [STORM / "storm.py", mpi.build, "--results", tmp_path, "--losses", "0"]
+        command += ["--machines", "2", "--spare-machines", "0", "--slots", "1", "--team-size", "2"]
+        command += ["--model", f"--tile 16 {model}", "--stages", stage, "compare"]
+        return subprocess.run(command, capture_output=True, text=True, timeout=60)
+
+    storm("calm", "--steps 20 --members 3")
+    done = storm("storm", "--steps 30 --members 3")
+    assert done.returncode == 1 and "NOT COMPARABLE" in done.stdout, done
+    done = storm("calm-again", "--steps 30 --members 2")
+    assert done.returncode == 0 and "the same for the first 2 of 3 members" in done.stdout, done
+    shutil.rmtree(tmp_path / "calm-again")
+    done = storm("calm-again", "--steps 30 --members 2 --seed 7")
+    assert done.returncode == 1 and "DIFFERENT" in done.stdout, done
 
 
 def test_hosts_that_share_no_folder_print_the_whole_table(mpi, network, tmp_path):

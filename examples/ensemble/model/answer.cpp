@@ -48,6 +48,7 @@ Answer::Answer(const Coast& coast, std::uint64_t seed, const std::vector<Result>
       mean_peak[gauge] += double{result.peak[gauge]} / members;
       highest_peak[gauge] = std::max<double>(highest_peak[gauge], result.peak[gauge]);
     }
+    if (std::has_single_bit(member + 1U)) first_digests.push_back(digest);
     const double drift = std::abs(static_cast<double>(result.volume)) * Result::kVolumeUnit / water;
     volume_drift = std::max(volume_drift, drift);
     if (std::ranges::max(result.peak) > std::ranges::max(results[worst_member].peak))

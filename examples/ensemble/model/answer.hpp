@@ -20,7 +20,8 @@ struct Answer {
   std::string surge_csv() const;
 
   int members;
-  std::uint64_t digest = 0;  // of every result, in the members' order
+  std::uint64_t digest = 0;                  // of every result, in the members' order
+  std::vector<std::uint64_t> first_digests;  // of the first member, the first 2, 4, 8 and so on
   std::array<double, kGauges> mean_peak{};
   std::array<double, kGauges> highest_peak{};
   int worst_member = 0;

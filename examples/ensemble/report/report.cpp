@@ -63,12 +63,17 @@ std::string timeline_of(const Speeds& speeds, double tick_seconds) {
   return text;
 }
 
-std::string json_of(const Answer& answer, const Speeds& speeds, double gathered) {
+std::string json_of(const Answer& answer, int steps, const Speeds& speeds, double gathered) {
+  nlohmann::ordered_json first_answers = nlohmann::ordered_json::object();
+  for (int doublings = 0; const std::uint64_t digest : answer.first_digests)
+    first_answers[std::to_string(1 << doublings++)] = fmt::format("{:016x}", digest);
   const Figures& total = speeds.total;
   const nlohmann::ordered_json object = {
       {"answer", fmt::format("{:016x}", answer.digest)},
+      {"answers_of_first_members", first_answers},
       {"right", answer.is_right()},
       {"members", answer.members},
+      {"steps", steps},
       {"members_computed", speeds.members},
       {"highest_surge_m", std::ranges::max(answer.highest_peak)},
       {"volume_drift", answer.volume_drift},
@@ -112,10 +117,11 @@ bool report(const Options& options, const Coast& coast) {
   std::fflush(stdout);
   const bool is_written =
       options.output.empty() ||
-      write_files(options.output, {{"summary.json", json_of(answer, speeds, gathered)},
-                                   {"timeline.csv", timeline_of(speeds, options.tick)},
-                                   {"coast.csv", answer.coast_csv()},
-                                   {"surge.csv", answer.surge_csv()}});
+      write_files(options.output,
+                  {{"summary.json", json_of(answer, options.steps, speeds, gathered)},
+                   {"timeline.csv", timeline_of(speeds, options.tick)},
+                   {"coast.csv", answer.coast_csv()},
+                   {"surge.csv", answer.surge_csv()}});
   return is_written && answer.is_right();
 }
 
