@@ -34,6 +34,31 @@ CASE(a_save_goes_to_machines_that_have_memory) {
   model.check(2);
 }
 
+// Its engine has no room for a second copy. The test then crashes its machine.
+CASE(an_old_copy_makes_room_while_its_rank_goes_on) {
+  Model model(kWords - me);  // the same size at each rank
+  if (me == 0) {
+    model.set(0);
+    CHECK_MPI(MPIX_State_save(MPI_COMM_SELF, "run", 0));
+    limit_engine(12);
+    for (MPI_Count step = 1; saved_step("run") == 0; sleep_for(0.01)) {
+      model.set(step);
+      CHECK_MPI(MPIX_State_offer(MPI_COMM_SELF, "run", step++));
+    }
+  }
+  announce_ready();
+  if (me == 0) pause();
+  CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE),
+              MPIX_ERR_PROC_FAILED);
+  if (me != 1) return;
+  const MPI_Count step = restore("run", MPI_COMM_SELF);
+  CHECK(step > 0);
+  for (std::size_t i = 0; i < model.arrays.size(); ++i) {
+    for (std::size_t j = 0; j < model.arrays[i].size(); ++j)
+      CHECK_EQ(model.arrays[i][j], value_at(0, step, i, j));
+  }
+}
+
 // Each machine holds two copies and has room for a third, and all ranks save at once.
 CASE(saves_take_turns_at_the_memory_of_the_job) {
   Model model(kWords);

@@ -4,7 +4,8 @@ import pytest
 
 from harness.cases import everyone, passed
 from harness.faults import Job
-from state.test_offers import EVERY_OFFER
+from harness.process import eventually
+from state.test_offers import EVERY_OFFER, events
 
 pytestmark = pytest.mark.unsanitized
 
@@ -16,6 +17,15 @@ def test_a_save_goes_to_machines_that_have_memory(mpi, offers, victim):
     job = Job(mpi, "state/short_of_memory", *words, ranks=4, machines=4, options=EVERY_OFFER)
     job.strike("crash", victim)
     assert passed(job.processes[0].wait()) == [rank for rank in range(4) if rank != victim]
+
+
+def test_an_old_copy_makes_room_while_its_rank_goes_on(mpi):
+    case, options = "an_old_copy_makes_room_while_its_rank_goes_on", ["--checkpoint-every", 0.1]
+    job = Job(mpi, "state/short_of_memory", case, ranks=4, machines=4, options=options)
+    saves = eventually(lambda: events(job.processes[0], "save")[1:])
+    assert saves[0]["pause"] < saves[0]["seconds"]  # they are the same if it has waited
+    job.strike("crash", 0)
+    assert passed(job.processes[0].wait()) == [1, 2, 3]
 
 
 @pytest.mark.parametrize("offers", [0, 1])

@@ -118,7 +118,8 @@ ModelCall& CheckpointWorld::call(Task task, const std::vector<Rank>& ranks,
   return added;
 }
 
-bool CheckpointWorld::make_room(const std::vector<Rank>& ranks, std::vector<Contents> contents) {
+bool CheckpointWorld::make_room(const Name& its_name, const std::vector<Rank>& ranks,
+                                std::vector<Contents> contents) {
   const auto members = static_cast<std::uint32_t>(ranks.size());
   bool all_go_on = true;
   for (std::uint32_t i = 0; i < members; ++i) {
@@ -127,7 +128,7 @@ bool CheckpointWorld::make_room(const std::vector<Rank>& ranks, std::vector<Cont
     window->lent = true;
     all_go_on &= nodes_[ranks[i]].store.make_room({.member = i,
                                                    .members = members,
-                                                   .name = name,
+                                                   .name = its_name,
                                                    .offer = {.machines = members / ranks_each_}},
                                                   {window, std::ssize(window->bytes)});
   }

@@ -57,7 +57,8 @@ class CheckpointWorld {
   ModelCall& call(Task task, const std::vector<Rank>& ranks, std::vector<Contents> contents,
                   std::int64_t step = 0);
   // As ranks do before an offered save. Returns whether each that lives would go on to it.
-  bool make_room(const std::vector<Rank>& ranks, std::vector<Contents> contents);
+  bool make_room(const Name& its_name, const std::vector<Rank>& ranks,
+                 std::vector<Contents> contents);
   // Returns false if nothing can happen.
   bool step();
   // Returns how many steps there were.

@@ -4,13 +4,6 @@
 
 namespace tidelock::protocol::checkpoint {
 
-std::shared_ptr<void> Copies::home_for(std::int64_t size) {
-  if (!post_.host.room().is_large(size)) return nullptr;
-  std::shared_ptr<void> home = home_.lock();
-  if (!home) home_ = home = post_.host.room().house();
-  return home;
-}
-
 // Extents that have not changed are shared with the last copy, unless a draft may yet patch that.
 void Copies::prepare(Capture& capture, std::uint32_t segment, std::int64_t size) {
   const Slot* slot = find(capture.name, segment);
@@ -22,46 +15,12 @@ void Copies::prepare(Capture& capture, std::uint32_t segment, std::int64_t size)
   capture.home = home_for(size);
 }
 
-// Returns false while the rank had better compute on, since its last copy is leaving to make room.
-// One that has asked for that claims nothing meanwhile, or it would crowd out those that do fit.
-bool Copies::make_room(const wire::CheckpointCall& turn, const Window& window) {
-  turn_ = {};
-  rank_bytes_ = turn.offer.resident;
-  Room& room = post_.host.room();
-  if (!window.memory || !room.is_large(window.size)) return true;
-  const auto asked = cramped_.find(turn.name);
-  const bool is_cleared = asked != cramped_.end() && asked->second;
-  if (is_cleared || asked == cramped_.end()) {
-    Capture trial{.name = turn.name};
-    prepare(trial, turn.member, window.size);
-    Effort unmetered = 0;
-    claim_for(turn.name, *trial.draft, *window.memory, unmetered,
-              {.segment = window.size, .rank = rank_bytes_, .first_copies = !is_cleared});
-    if (trial.draft->claim) turn_ = {turn.name, trial.draft->claim, trial.home};
-    if (turn_.claim || is_cleared) return true;
-  }
-  cramped_.try_emplace(turn.name, false);
-  post_.send(post_.registrar(turn.name), turn.name,
-             Cramped{turn.member, static_cast<std::uint32_t>(turn.offer.machines)});
-  return false;
-}
-
-void Copies::receive(StoreId /*from*/, const Name& name, const Cleared& /*cleared*/) {
-  if (const auto asked = cramped_.find(name); asked != cramped_.end()) asked->second = true;
-}
-
-void Copies::rank_ended() {
-  turn_ = {};
-  cramped_.clear();
-  rank_bytes_ = 0;
-}
-
 void Copies::capture(const wire::CheckpointCall& call, std::int64_t size) {
   post_.host.note_background_save();
   Capture& added = captures_.emplace_back(Capture{call.call, call.name});
   prepare(added, call.member, size);
   if (turn_.name == call.name) added.draft->claim = turn_.claim;
-  cramped_.erase(call.name);
+  pleas_.erase(call.name);
 }
 
 // Returns kNone unless it is over.

@@ -88,6 +88,7 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
     return answer(duty, Outcome::kNoMemory);
   }
   start_draft(slot, order);
+  if (order.next.edition != 0) slot.draft->claim = take_booking({name, order.segment});
   if (order.verb == Verb::kCopy) return start_inflow(duty);
   if (order.verb == Verb::kLoad) return start_load(duty, tail);
   slot.call = order.call;
@@ -194,6 +195,7 @@ void Copies::machines_changed() {
   }
   outflows_.remove_if([&](const Outflow& outflow) { return post_.failed(outflow.to); });
   end_unwanted_inflows();
+  drop_stale_bookings();
   for (auto& [key, slot] : slots_) {
     const auto [term, registrar] = post_.layout.head(key.first);
     if (std::exchange(slot.term, term) == term) continue;

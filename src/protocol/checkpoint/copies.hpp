@@ -1,6 +1,6 @@
 // The copies that one store holds. It decides nothing: copies.cpp carries out registrars' orders,
-// captures.cpp copies windows, transfers.cpp moves the bytes, as fast as each receiver gives
-// credit, and disk_copies.cpp writes and loads them.
+// bookings.cpp makes room, captures.cpp copies windows, transfers.cpp moves the bytes, as fast as
+// each receiver gives credit, and disk_copies.cpp writes and loads them.
 #pragma once
 
 #include <list>
@@ -24,6 +24,9 @@ class Copies {
   void receive(StoreId from, const Name& name, const Written& written);
   void receive(StoreId from, const Name& name, const Result& result);
   void receive(StoreId from, const Name& name, const Cleared& cleared);
+  void receive(StoreId from, const Name& name, const Book& book);
+  bool has_bookings() const { return !bookings_.empty(); }
+  void drop_stale_bookings();
   bool make_room(const wire::CheckpointCall& turn, const Window& window);
   void end_turn() { turn_ = {}; }
   void rank_ended();
@@ -87,8 +90,9 @@ class Copies {
     std::optional<Duty> duty;          // instead of a receiver, to complete a draft
     SendQueue::Entry* turn = nullptr;  // if it needs one
     bool has_begun = false;
-    std::int64_t to_come = 0;  // for its first Piece
-    Encoder encoder;           // of a window that it passes on
+    std::int64_t withheld = 0;  // of its credit, until the receiver has shown that it has room
+    std::int64_t to_come = 0;   // for its first Piece
+    Encoder encoder;            // of a window that it passes on
 
     bool is_paced() const {
       return turn != nullptr && turn->purpose != SendQueue::Purpose::kRestore;
@@ -110,6 +114,19 @@ class Copies {
     std::shared_ptr<void> home;
   };
 
+  // What the store has asked for, since its rank's save became due.
+  struct Plea {
+    Need need;
+    bool is_cramped = false;
+    bool is_cleared = false;
+  };
+
+  struct Booking {
+    std::shared_ptr<Claim> claim;
+    Term term;
+    Time until{};
+  };
+
   // copies.cpp
   Slot* find(const Name& name, std::uint32_t segment);
   void for_each_slot(const Name& name, const std::function<void(const Key&, Slot&)>& action);
@@ -123,12 +140,16 @@ class Copies {
   void answer(const Duty& duty, Outcome outcome, bool source_failed = false);
 
   // captures.cpp
-  std::shared_ptr<void> home_for(std::int64_t size);
   void prepare(Capture& capture, std::uint32_t segment, std::int64_t size);
   Outcome capture_piece(Capture& capture, Effort& allowance);
   void capture_pieces(Effort& allowance);
 
+  // bookings.cpp
+  std::shared_ptr<void> home_for(std::int64_t size);
+  std::shared_ptr<Claim> take_booking(const Key& key);
+
   // transfers.cpp
+  static std::int64_t estimate(Draft trial, Memory& window, Effort& allowance);
   using Inflow = std::list<Duty>::iterator;
   void start_inflow(const Duty& duty);
   Inflow find_inflow(StoreId from, const Name& name, Serial serial, std::uint64_t segment);
@@ -141,8 +162,7 @@ class Copies {
   bool may_send(const Outflow& outflow) const;
   std::byte* send_note(Outflow& outflow, Piece note, std::size_t bytes);
   void give_up_turn(Outflow& outflow);
-  bool claim_for(const Name& name, Draft& draft, Memory& window, Effort& allowance,
-                 const Heed& heed = {});
+  bool claim_for(const Name& name, Draft& draft, Memory& window, Effort& allowance);
   void begin_outflow(Outflow& outflow, Slot& slot, Memory* window, Effort& allowance);
   Outcome pass_on(Outflow& outflow, const Slot& slot, Memory& window, const Run& piece,
                   Effort& allowance);
@@ -166,7 +186,8 @@ class Copies {
   std::set<Key> unclaimed_;  // reported to a new registrar, which answers once it has a whole list
   std::list<Capture> captures_;
   Turn turn_;
-  std::map<Name, bool> cramped_;  // whether each has been cleared
+  std::map<Name, Plea> pleas_;
+  std::map<Key, Booking> bookings_;
   std::weak_ptr<void> home_;
   std::int64_t rank_bytes_ = 0;
   std::list<Duty> inflows_;

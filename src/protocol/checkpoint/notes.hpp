@@ -47,8 +47,10 @@ enum class Topic : std::uint32_t {
   kNotice,
   kNoticed,
   kNoticeHeld,
-  kCramped,
+  kDue,
   kCleared,
+  kBook,
+  kBooked,
 };
 
 // Names the registrar of a name, and rises whenever that changes: see Line.
@@ -186,14 +188,38 @@ struct Answer {
   Shortage source_shortage{};       // as in Last
 };
 
-// From a member whose next capture would not fit, again at each offer until it is answered.
-struct Cramped {
-  static constexpr Topic kTopic = Topic::kCramped;
-  std::uint32_t segment = 0;
-  std::uint32_t machines = 0;  // of its group
+// What one copy of a segment's next save will take.
+struct Need {
+  std::int64_t bytes = 0;
+  std::int64_t size = 0;        // of the segment
+  std::int64_t rank_bytes = 0;  // as in Piece
 };
 
-// The segment's copy has left that machine, or will not.
+// From a member on a tight machine, at each offer from when a save is due until it begins.
+struct Due {
+  static constexpr Topic kTopic = Topic::kDue;
+  std::uint32_t segment = 0;
+  std::uint32_t machines = 0;    // of its group
+  std::uint32_t is_cramped = 0;  // its capture would not fit
+  std::uint32_t is_waiting = 0;  // to be cleared
+  Need need;
+};
+
+// Room for a copy that a save will order. One for no segment's size gives it back.
+struct Book {
+  static constexpr Topic kTopic = Topic::kBook;
+  std::uint32_t segment = 0;
+  std::uint32_t is_modest = 0;  // as in Order
+  Need need;
+};
+
+struct Booked {
+  static constexpr Topic kTopic = Topic::kBooked;
+  std::uint32_t segment = 0;
+  Shortage shortage{};
+};
+
+// The save has all the room that can be made for it.
 struct Cleared {
   static constexpr Topic kTopic = Topic::kCleared;
   std::uint64_t unused = 0;

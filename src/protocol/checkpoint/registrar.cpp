@@ -113,6 +113,8 @@ void Registrar::depart(CallId id, StoreId store) {
 }
 
 void Registrar::stop_serving() {
+  const auto call = calls_.find(serving_);
+  if (call != calls_.end() && ends_clearing(call->second.task)) cancel_bookings();
   serving_ = 0;
   phase_ = Phase::kIdle;
   // A copy that has just been loaded is of no use to others until it is settled.
@@ -321,7 +323,7 @@ void Registrar::receive(StoreId from, const Replicated& replicated) {
 bool Registrar::unneeded() const {
   return !has_list() && incoming_.empty() && calls_.empty() && phase_ == Phase::kIdle &&
          behind_.empty() && awaited_.empty() && unsettled_.empty() && !asked_ && surplus_.empty() &&
-         told_.empty();
+         told_.empty() && clearing_.members.empty();
 }
 
 bool Registrar::may_leave() const {

@@ -23,7 +23,8 @@ class Registrar : TermState {
   void receive(StoreId from, const Leave& leave);
   void receive(StoreId from, const Answer& answer);
   void receive(StoreId from, const Queued& queued);
-  void receive(StoreId from, const Cramped& cramped);
+  void receive(StoreId from, const Due& due);
+  void receive(StoreId from, const Booked& booked);
   void receive(StoreId from, const Holding& holding);
   void receive(StoreId from, const ListHeld& held);
   void receive(StoreId from, const Replica& replica, Bytes part);
@@ -117,8 +118,14 @@ class Registrar : TermState {
   void continue_save();
 
   // clearing.cpp
+  static bool ends_clearing(Task task) {
+    return task != Task::kRead && task != Task::kSync && task != Task::kClaim;
+  }
   bool is_clearing() const { return phase_ == Phase::kRepairing && clearing_.round == round_; }
-  const Copy* copy_in_the_way(std::uint32_t segment, StoreId member) const;
+  void book(std::uint32_t segment);
+  std::optional<StoreId> booked_partner(std::uint32_t segment, StoreId first) const;
+  void cancel_bookings();
+  const Copy* copy_in_the_way(std::uint32_t segment) const;
   void move_away(std::uint32_t segment);
   bool start_clearing();
   void note_refused_move(StoreId store, const Answer& answer);

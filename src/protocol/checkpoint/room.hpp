@@ -23,6 +23,8 @@ class Claim {
 
   // The draft has taken that many more bytes.
   void use(std::int64_t bytes);
+  // About. It was made from an estimate, which errs on the low side.
+  bool covers(std::int64_t bytes) const { return bytes <= left_ + left_ / 16; }
   void use_up() { use(left_); }
 
  private:

@@ -206,7 +206,7 @@ void Registrar::order(StoreId store, Order order, Bytes tail) {
   }
   if (phase_ == Phase::kSaving) order.next = next_.listing(post_.layout.turnover());
   order.is_listed = !list_.segments.empty();
-  order.is_modest = phase_ == Phase::kSaving ? is_modest_ : is_clearing();
+  order.is_modest = phase_ == Phase::kSaving ? is_modest_ : is_clearing() && clearing_.is_modest;
   order.reach = reach_.position;
   order.unwritten = awaited_by(store, order);
   if (order.verb == Verb::kBegin || order.verb == Verb::kCopy || order.verb == Verb::kLoad ||

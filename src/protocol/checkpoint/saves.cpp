@@ -25,7 +25,8 @@ void Registrar::start_save(const Call& call) {
   refused_.clear();
   had_rival_ = false;
   is_modest_ = must_press_ = false;
-  clearing_ = {};
+  clearing_.tries = 0;
+  clearing_.not_before = {};
   sure_ = holders();
   leads_.clear();
   for (const auto& [i, member] : call.members) {
@@ -60,9 +61,11 @@ std::optional<StoreId> Registrar::holder_of_base(std::uint32_t segment) {
   return is_there ? std::optional(other.store) : std::nullopt;
 }
 
-// The usual one, or else one that is as far from the first copy and may have memory.
+// The booked one, the usual one, or else one that is as far from the first copy and may have
+// memory.
 std::optional<StoreId> Registrar::partner_with_room(StoreId first, std::uint32_t segment) const {
   const Layout& layout = post_.layout;
+  if (const auto booked = booked_partner(segment, first)) return booked;
   const auto lead = leads_.find(first.machine);
   const auto usual =
       layout.partner(name_, first, segment, lead == leads_.end() ? SlotId{} : lead->second);
@@ -109,6 +112,8 @@ bool Registrar::note_saved_copy(StoreId store, const Order& order, const Answer&
                 answer.source_shortage == Shortage::kBesideRivals;
   if (answer.outcome == Outcome::kNoMemory) {
     full_.insert(store.machine);
+    if (booked_partner(segment, first.store) == store)
+      clearing_.members.at(segment).is_booked = false;
     if (holder_of_base(segment) == store) refused_.insert(segment);
     second = {};
   } else if (answer.source_failed != 0 && first.serial != next_.edition) {

@@ -71,6 +71,7 @@ void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes bod
   on<Pull>(envelope, body, to_copies);
   on<Credit>(envelope, body, to_copies);
   on<Written>(envelope, body, to_copies);
+  on<Book>(envelope, body, to_copies);
   on<Cleared>(envelope, body, to_copies);
   on<Last>(envelope, body, to_copies);
   on<Piece>(envelope, body,
@@ -94,12 +95,13 @@ void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes bod
   };
   const auto without_tail = [&](const auto& note, Bytes) { to_registrar(note); };
   on<Join>(envelope, body, without_tail);
-  on<Cramped>(envelope, body, without_tail);
+  on<Due>(envelope, body, without_tail);
   on<Holding>(envelope, body, without_tail);
   on<ListHeld>(envelope, body, without_tail);
   on<NoticeHeld>(envelope, body, without_tail);
   on<Replica>(envelope, body, to_registrar);
   if (!registrars_.contains(name)) return;
+  on<Booked>(envelope, body, without_tail);
   on<Leave>(envelope, body, without_tail);
   on<Answer>(envelope, body, without_tail);
   on<Noticed>(envelope, body, without_tail);
@@ -158,6 +160,7 @@ void CheckpointStore::review_names() {
 void CheckpointStore::tick() {
   const std::set<Name> due = std::exchange(due_, {});
   if (expelled()) return;
+  copies_.drop_stale_bookings();
   if (cataloguer_) cataloguer_->tick();
   for (const Name& name : due) advance(registrars_.find(name));
 }

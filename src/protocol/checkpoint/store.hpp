@@ -46,7 +46,9 @@ class CheckpointStore {
   // Its machine is draining, and no checkpoint would be less safe without this store.
   bool is_drained() const;
   bool knows_of_repairs() const { return !endangered_.empty(); }
-  bool wants_tick() const { return !due_.empty() || (cataloguer_ && cataloguer_->wants_tick()); }
+  bool wants_tick() const {
+    return !due_.empty() || copies_.has_bookings() || (cataloguer_ && cataloguer_->wants_tick());
+  }
   void tick();
   // Drops those that the host has retired.
   void review_names();

@@ -78,13 +78,22 @@ class TermState {
     std::size_t confirmed = 0;
   };
 
-  // Of old copies, from the machines of members that are about to save.
+  // A member whose save is due.
+  struct Pleader {
+    StoreId store;
+    Due due;
+    std::optional<StoreId> partner;  // that has been asked to book its second copy
+    bool is_booked = false;
+  };
+
   struct Clearing {
-    std::map<std::uint32_t, StoreId> cramped;  // by segment
-    std::uint32_t machines = 1;                // of the group
-    Serial round = 0;
-    int tries = 0;  // since the last save
+    std::map<std::uint32_t, Pleader> members;  // by segment
+    std::set<MachineId> full;
+    bool had_rival = false;
     bool lacked_room = false;
+    bool is_modest = true;  // as in Order
+    Serial round = 0;  // of moves
+    int tries = 0;     // since the last save
     Time not_before{};
   };
 

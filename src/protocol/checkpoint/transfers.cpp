@@ -67,9 +67,11 @@ std::optional<Changes> few_changes(const Coded& now, const Coded& before, const 
   return changes.packed_bytes() < now.bytes.size() ? std::optional(changes) : std::nullopt;
 }
 
+}  // namespace
+
 // The bytes that the draft will take at the least, judging by a few pieces. It is exact if they are
 // all alike.
-std::int64_t estimate(Draft trial, Memory& window, Effort& allowance) {
+std::int64_t Copies::estimate(Draft trial, Memory& window, Effort& allowance) {
   const std::int64_t pieces = trial.size() / kPieceBytes;
   const std::int64_t samples = std::min(pieces, std::clamp<std::int64_t>(pieces / 32, 8, 32));
   if (samples == 0) return 0;
@@ -92,8 +94,6 @@ std::int64_t estimate(Draft trial, Memory& window, Effort& allowance) {
   const double error = std::sqrt(std::max(squares / count - mean * mean, 0.0) / count);
   return static_cast<std::int64_t>(std::max(mean - 2 * error, 0.0) * static_cast<double>(pieces));
 }
-
-}  // namespace
 
 void Copies::start_inflow(const Duty& duty) {
   const Order& order = duty.order;
@@ -150,8 +150,12 @@ Outcome Copies::take(const Duty& inflow, const Piece& piece, Bytes packed) {
     const std::int64_t size = draft->size();
     const std::int64_t rank = std::clamp<std::int64_t>(piece.rank_bytes, 0, kLargestSegment);
     find(inflow.name, inflow.order.segment)->rank_bytes = rank;
-    draft->claim = post_.host.room().claim(inflow.name, std::min(piece.to_come, size),
-                                           {size, rank, inflow.order.is_modest != 0});
+    const std::int64_t bytes = std::min(piece.to_come, size);
+    if (!draft->claim || !draft->claim->covers(bytes)) {
+      draft->claim.reset();
+      draft->claim =
+          post_.host.room().claim(inflow.name, bytes, {size, rank, inflow.order.is_modest != 0});
+    }
     if (!draft->claim) return Outcome::kNoMemory;
   }
   if (piece.is_whole == 0) return take(inflow, packed);
@@ -264,7 +268,7 @@ void Copies::receive(StoreId from, const Name& name, const Credit& credit) {
            each.to == from && each.name == name;
   });
   if (outflow == outflows_.end()) return;
-  outflow->credit += credit.bytes;
+  outflow->credit += credit.bytes + std::exchange(outflow->withheld, 0);
   if (outflow->is_paced() && credit.bytes != 0) {
     const Time sent_at = std::clamp(Time(credit.sent_at), Time{}, post_.now);
     post_.host.send_queue().note_credit(*outflow->turn, credit.bytes, post_.now - sent_at,
@@ -303,11 +307,10 @@ void Copies::send_pieces(Effort& allowance) {
 }
 
 // For a draft of the store's own rank. Returns false if it would not fit.
-bool Copies::claim_for(const Name& name, Draft& draft, Memory& window, Effort& allowance,
-                       const Heed& heed) {
+bool Copies::claim_for(const Name& name, Draft& draft, Memory& window, Effort& allowance) {
   Room& room = post_.host.room();
   if (!room.is_large(draft.size())) return true;
-  draft.claim = room.claim(name, estimate(draft.fresh_start(), window, allowance), heed);
+  draft.claim = room.claim(name, estimate(draft.fresh_start(), window, allowance));
   return draft.claim != nullptr;
 }
 
@@ -432,6 +435,7 @@ std::byte* Copies::send_note(Outflow& outflow, Piece note, std::size_t bytes) {
   if (note.to_come > 0) note.rank_bytes = find(outflow.name, note.segment)->rank_bytes;
   note.sent_at = post_.now.count();
   note.is_paced = outflow.is_paced();
+  if (note.to_come > 0 && note.is_paced != 0) outflow.withheld = std::exchange(outflow.credit, 0);
   if (outflow.is_paced()) post_.host.send_queue().note_sent(*outflow.turn, charge);
   return post_.send(outflow.to, outflow.name, note, bytes);
 }

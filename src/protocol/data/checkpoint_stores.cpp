@@ -271,6 +271,8 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
 void CheckpointStores::pace(Turn& turn, Rank rank, const wire::CheckpointCall& call) {
   if (call.task == Task::kEnlist) return pacer_->enlist(rank, call.name);
   wire::CheckpointResult result{.call = call.call, .outcome = Outcome::kDone};
+  // Then its store makes room, and other saves' bookings here must not hold it up.
+  const bool may_wait = call.arrays.count != 0 && room_->is_large(call.offer.bytes);
   if (call.task == Task::kAdvise) {
     Local& held = store_of(context_.directory.slot_of(rank));
     with_store(turn, held.slot, [&](CheckpointStore&) {
@@ -280,11 +282,10 @@ void CheckpointStores::pace(Turn& turn, Rank rank, const wire::CheckpointCall& c
     const auto interval = pacer_->advise(rank, call.offer, context_.clock.now().running, call.name);
     result.interval_ns = interval ? interval->count() : -1;
   } else if (!pacer_->reserve(rank, call.window, call.offer, context_.clock.now().running,
-                              room_->has_rival(call.name))) {
+                              !may_wait && room_->has_rival(call.name))) {
     result.outcome = Outcome::kNoMemory;
   } else {
     wire::CheckpointCall trial = call;  // the save will find what is wrong with its arrays
-    const bool may_wait = call.arrays.count != 0 && room_->is_large(call.offer.bytes);
     const checkpoint::Window window = may_wait ? open_arrays(rank, trial) : checkpoint::Window{};
     with_store(turn, context_.directory.slot_of(rank), [&](CheckpointStore& store) {
       if (!store.make_room(call, window)) result.outcome = Outcome::kNoMemory;
