@@ -26,6 +26,7 @@ constexpr Thousandths kHeavyLoss = 120;  // which chance does not make of a few 
 constexpr Thousandths kHalf = 500;
 constexpr Thousandths kQuarter = 250;
 constexpr std::uint32_t kLeastCrowdKbit = 2000;  // a crowd that only waits sends less
+constexpr std::uint32_t kCostlyKbit = 80'000;    // of copies, which can take a tenth of a core
 
 struct Symptom {
   Slowness slowness;
@@ -39,6 +40,12 @@ bool exceeds(const Slowness& found, std::uint32_t least, std::uint64_t times) {
 }
 
 bool is_at_work(const Evidence& evidence) { return evidence.kbit >= LoadTest::kAmpleKbit; }
+
+// Their packets and their fresh pages are work for the kernel and the hypervisor, and no neighbour
+// shows how much, since machines save at different times.
+bool is_busy_with_copies(const Evidence& evidence) {
+  return evidence.moves_copies && evidence.kbit >= kCostlyKbit;
+}
 
 // A machine's own work fills its queues too, but then it carries about as much as any can. Copies
 // fill whatever there is, even a link that is as thin as all the others.
@@ -90,7 +97,7 @@ Symptom other_work(const Evidence& evidence, Thousandths least_packet_cost) {
   const std::uint32_t cost = packet_cost(evidence, least_packet_cost);
   const Slowness found = compare(kOtherWork, evidence, &Vitals::other_work);
   const bool may_be_packets = is_at_work(evidence) && found.figure <= cost + kHalf;
-  return lost_time(found, evidence.is_held_up && !may_be_packets);
+  return lost_time(found, evidence.is_held_up && !may_be_packets && !is_busy_with_copies(evidence));
 }
 
 // Short epochs fill a thin link with a queue of only a few packets.
@@ -149,7 +156,7 @@ std::array<Lag::Loss, 3> losses_of_time(const Evidence& evidence, Thousandths le
   return {{{{kQuota, quota, busy.empty() ? quota : typical(busy, &Vitals::quota)},
             evidence.wants_all_cores},
            {compare(kStops, evidence, &Vitals::stops), true},
-           {other, evidence.wants_all_cores}}};
+           {other, evidence.wants_all_cores && !is_busy_with_copies(evidence)}}};
 }
 
 }  // namespace
