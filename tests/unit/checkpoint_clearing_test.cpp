@@ -124,7 +124,8 @@ TEST(CheckpointClearing, SavesThatAreAllDueAtOnceNeitherWaitNorFailNorWasteBytes
 
 TEST(CheckpointClearing, ALoneSaveTakesTheRoomKeptOnEmptyMachinesRatherThanWait) {
   CrampedStory story(1, 0);
-  for (MachineId id = 2; id < kMachines; ++id) story.limit_memory(id, story.memory(id) + 2 * kSegment + kSegment / 2);
+  for (MachineId id = 2; id < kMachines; ++id)
+    story.limit_memory(id, story.memory(id) + 2 * kSegment + kSegment / 2);
   ASSERT_LT(story.offer_until_it_goes_on(2), 1000);
   const ModelCall& save = story.save(2);
   ASSERT_EQ(story.finish(save), Outcome::kDone);

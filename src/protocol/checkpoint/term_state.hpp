@@ -92,8 +92,8 @@ class TermState {
     bool had_rival = false;
     bool lacked_room = false;
     bool is_modest = true;  // as in Order
-    Serial round = 0;  // of moves
-    int tries = 0;     // since the last save
+    Serial round = 0;       // of moves
+    int tries = 0;          // since the last save
     Time not_before{};
   };
 
