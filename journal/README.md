@@ -89,6 +89,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 |---|---|
 | [queues](queues.md) | Tasks over a mirrored window, with no lock held across a round trip |
 | [mirrored-windows](mirrored-windows.md) | One server on three machines, placed by views |
+| [late-holders](late-holders.md) | Pings and a view, rather than commits on two of three |
 | [checkpoints](checkpoints.md) | Who decides, where the copies are, and how changes are found |
 | [checkpoints-in-a-changing-job](checkpoints-in-a-changing-job.md) | Stores by slot, failure domains, drains, saves in the background, and saves that every list forgot |
 | [who-may-save](who-may-save.md) | Two teams under one name, and the holders of a dropped queue's tasks |

@@ -29,7 +29,7 @@ Leases went, since no request is given up: the origin's engine sends it again. T
 | Registrar and successors, as for checkpoints | Needs a census | By hash | The cliff that checkpoints have |
 | **The job's views place it, and all holders acknowledge** | Goes on | Every machine knows | The welcome has it |
 
-This is Vertical Paxos, with `Views` as its master. It took one more list in an amendment. The price is that any silent holder stops commits for 3.6 s, where a majority of three would not notice. The bound for a silent host allows that anyway.
+This is Vertical Paxos, with `Views` as its master. It took one more list in an amendment. The price is that any silent holder stops commits for 3.6 s, where a majority of three would not notice. [Pings](late-holders.md) have since cut that to 0.3 s.
 It also makes the first open of a name cost a view, and adds two amendments for each window and lost holder, which are kept for ever.
 
 ## Figures

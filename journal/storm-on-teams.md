@@ -57,7 +57,7 @@ Wrappers timed each take, result and restore. These are the calls of over 0.5 s,
 | 8 s, random, `195fdfb6`, with two silences at once | 26 | 1.9 | 29.8 s |
 | 8 s, random, `b4a10c5d`, with many at once | 46 | 6.9 | 53.4 s |
 
-So it is not nothing. Such a team loses no work, but if it is between two tasks while a silent machine has a copy of the queue or the name's list, it waits until that silence is noticed, at 3.6 s. To remove that, queues and lists would have to commit on a majority.
+So it is not nothing. Such a team loses no work, but if it is between two tasks while a silent machine has a copy of the queue or the name's list, it waits until that silence is noticed, at 3.6 s. Queues have since [stopped waiting for that](late-holders.md), and lists have not.
 
 ## Sixteen real machines
 
