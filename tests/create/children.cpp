@@ -89,6 +89,31 @@ Words allocate() {
   return {base, kWords};
 }
 
+// Some stretches of written pages hold whole huge pages, and some do not.
+CASE(a_large_copy_has_the_same_pages_and_holes) {
+  constexpr std::size_t kPages = 6000;
+  const auto is_written = [](std::size_t page) { return page % 2000 >= 700 || page % 400 == 3; };
+  std::uint64_t* words = nullptr;
+  CHECK_MPI(MPI_Alloc_mem(kPages * kPage, MPI_INFO_NULL, static_cast<void*>(&words)));
+  const auto page_at = [&](std::size_t page) {
+    return Words(words + page * kPageWords, kPageWords);
+  };
+  for (std::size_t page = 0; page < kPages; ++page) {
+    if (is_written(page)) fill(page_at(page), page + 1);
+  }
+  const pid_t child = fork();
+  if (child == 0) {
+    std::vector<unsigned char> is_present(kPages);
+    CHECK_EQ(mincore(words, kPages * kPage, is_present.data()), 0);
+    for (std::size_t page = 0; page < kPages; ++page) {
+      CHECK_EQ(is_present[page] % 2 != 0, is_written(page));
+      CHECK(is_written(page) ? holds(page_at(page), page + 1) : page_at(page)[0] == 0);
+    }
+    _exit(0);
+  }
+  CHECK_EQ(status_of(child), 0);
+}
+
 CASE(a_child_frees_only_its_copy) {
   const Words words = allocate();
   fill(words, 2);
