@@ -41,6 +41,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [08-lanes](08-lanes.md) | Local messages that go round the engine |
 | [boards-and-shelves](boards-and-shelves.md) | Shared buffers for collectives, and send pools for messages |
 | [delegation](delegation.md) | An owner that is inside MPI makes the copies to and from its own arrays |
+| [own-arrays](own-arrays.md) | Rows of short operations, creating one of many windows, reuse in `MPI_Alloc_mem`, and forks |
 | [win-create](win-create.md) | Moving a program's pages to speed up `MPI_Win_create`, since removed |
 | [isolation](isolation.md) | Keeping one rank's overrun from other ranks' memory |
 | [halted-processes](halted-processes.md) | Finding a rank that a debugger or a freezer has stopped |
@@ -918,6 +919,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | | [regain-gate](paths/regain-gate.patch) | A thread waits for another thread to finish its sync | [wide-sweep](wide-sweep.md) |
 | | [delegated-long-writes](paths/delegated-long-writes.patch) | The owner makes long writes too | [wide-sweep](wide-sweep.md) |
 | | [loose-words](paths/loose-words.patch) | A loop of guarded stores for indexed words | [wide-sweep](wide-sweep.md) |
+| | [fork-fill-in-cache](paths/fork-fill-in-cache.patch) | Filling each huge page of a child's copy as it is cleared | [own-arrays](own-arrays.md) |
 | | [page-moves](paths/page-moves.patch) | Moving a program's pages | [bugs/page_moves](bugs/page_moves.md) |
 | The engine's threads | [hot-socket-and-prefetch](paths/hot-socket-and-prefetch.patch) | Polling the busiest socket | [07-waiting](07-waiting.md) |
 | | [sending-thread](paths/sending-thread.patch) | A thread for sending | [13-engine-threads](13-engine-threads.md) |
