@@ -160,6 +160,60 @@ TEST_F(DataPathTest, TheLastRankGetsAWordInAmongBulk) {
   EXPECT_EQ(there.delivered.back(), 3);
 }
 
+class BulkTest : public DataPathTest {
+ protected:
+  static constexpr std::size_t kPiece = 64 * 1024;
+
+  void sync() {
+    here.outboxes[kEach - 1].post(kEach - 1, kEach, wire::Sync{});
+    here.send_messages(kEach - 1, 1, 8);
+  }
+};
+
+TEST_F(BulkTest, ItFillsALinkThatItHasToItself) {
+  for (Rank rank = 0; rank < 3; ++rank) here.send_messages(rank, 300, kPiece);
+  step();
+  EXPECT_GT(here.frames_under_way(), 100);
+}
+
+TEST_F(BulkTest, ItStaysOutOfTheWayOfShortEpochsAndKeepsTheWireBusy) {
+  for (Rank rank = 0; rank < 3; ++rank) here.send_messages(rank, 300, kPiece);
+  int slowest = 0;
+  int steps = 0;
+  for (int epoch = 1; epoch <= 50; ++epoch) {
+    if (epoch == 20)
+      there.delivered[0] = there.delivered[1] = there.delivered[2] = slowest = steps = 0;
+    sync();
+    int waited = 0;
+    for (; there.delivered.back() < epoch; ++waited) step();
+    for (int i = 0; i < 8; ++i) step();
+    slowest = std::max(slowest, waited);
+    steps += waited + 8;
+  }
+  EXPECT_LE(slowest, 5);
+  for (Rank rank = 0; rank < 3; ++rank) EXPECT_GT(there.delivered[rank], steps / 4);
+}
+
+TEST_F(BulkTest, ItNeverWaitsForAnAcknowledgmentThatNobodyHasAskedFor) {
+  here.send_messages(0, 3, kPiece);  // over a window, and less than the peer answers unasked
+  sync();
+  here.send_messages(0, 10, kPiece);
+  for (int i = 0; i < 20; ++i) step();
+  EXPECT_EQ(there.delivered[0], 13);
+}
+
+TEST(BulkWindowTest, ItGrowsOnALongPathUntilAQueueForms) {
+  constexpr std::size_t kPathHolds = 2 << 20;
+  BulkWindow window;
+  window.note_round_trip(10ms);
+  for (std::uint64_t acknowledged = 0; acknowledged < 200 * kPathHolds; acknowledged += 65536) {
+    window.note_round_trip(Time(10ms) * std::max(window.bytes(), kPathHolds) / kPathHolds);
+    window.follow(acknowledged);
+  }
+  EXPECT_GE(window.bytes(), kPathHolds);
+  EXPECT_LE(window.bytes(), kPathHolds * 9 / 4);
+}
+
 TEST_F(DataPathTest, APausedRanksRecordsDoNotStayBehindTheNewsOfIt) {
   for (Rank rank = 0; rank < 3; ++rank) here.send_messages(rank, 300, kBulk);
   ASSERT_TRUE(here.outboxes[2].refresh());

@@ -9,6 +9,42 @@ constexpr std::size_t kBacklogBudget = 32 << 20;
 // A frame waits for a beat, travels with its whole burst, and so does the answer.
 constexpr int kBeatsUnanswered = 4;
 
+constexpr Time kMemoryOfTraffic = 100ms;
+
+namespace {
+
+// Many threads read it, so it is seldom written.
+void refresh(std::atomic<Time>& moment, Time now) {
+  if (now - moment.load(std::memory_order_relaxed) > kMemoryOfTraffic / 8) moment = now;
+}
+
+}  // namespace
+
+// In rounds, a short epoch waits for longer than any queue would keep it.
+bool Backlogs::favours_short_epochs(const Turn& turn) const {
+  const Time last = short_epoch_at_.load(std::memory_order_relaxed);
+  return turn.now.running - last < kMemoryOfTraffic && turn.beat == Time{};
+}
+
+// Only an answer that has been asked for is sure to open the window again.
+bool Backlogs::holds_bulk_back(const SharedLink& shared, const Turn& turn) const {
+  return shared.link && favours_short_epochs(turn) && shared.link->awaits_echo() &&
+         shared.link->out.backlog_with_open_frame() >= shared.bulk_window.bytes() &&
+         context_.is_live(shared.id.peer) && !shared.link->is_stalled(turn.now);
+}
+
+void Backlogs::note_sent(SharedLink& shared, const wire::Header& header, Time& sent_bulk_at,
+                         const Turn& turn) {
+  const Time now = turn.now.running;
+  if (is_bulk(header)) {
+    refresh(bulk_at_, sent_bulk_at = now);
+    if (favours_short_epochs(turn)) shared.link->ask_for_echo(context_.lease_clock.read(turn.now));
+  } else if (header.kind == wire::Kind::kSync && now - sent_bulk_at >= kMemoryOfTraffic &&
+             now - bulk_at_.load(std::memory_order_relaxed) < kMemoryOfTraffic) {
+    refresh(short_epoch_at_, now);
+  }
+}
+
 bool Backlogs::is_congested(const SharedLink& shared, const Turn& turn) const {
   if (!shared.link) return false;
   // A link that may be broken must not hold up the rank's traffic to others.

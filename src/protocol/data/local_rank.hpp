@@ -70,6 +70,7 @@ struct LocalRank final : Server::Host {
   // Records for links that stood still, taken out of the way of those for others.
   std::map<LinkId, std::deque<Buffer>> aside;
   std::vector<bool> touched;  // the machines that it has sent to
+  Time sent_bulk_at = kLongAgo;
   ResultKeeper results;
 
   alignas(wire::kCacheLine) Mutex server_mutex;

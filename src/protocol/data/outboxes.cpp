@@ -77,9 +77,9 @@ bool Outboxes::drain_locked(Turn& turn, LocalRank& sender, Reach reach,
     record.header.source = sender.rank;
     if (SharedLink* shared = link_for(sender, record.header)) {
       const bool admitted = std::exchange(admitted_to, nullptr) == shared;
-      const bool waits =
-          sender.aside.contains(shared->id) ||
-          (!admitted && reach == Reach::kUntilCongested && must_wait(turn, *shared, sender.rank));
+      const bool waits = sender.aside.contains(shared->id) ||
+                         (!admitted && reach == Reach::kUntilCongested &&
+                          must_wait(turn, *shared, sender.rank, is_bulk(record.header)));
       if (waits && !set_aside(turn, *shared, sender, record)) break;
       record = waits ? outbox.pop(record) : send_share(turn, *shared, sender, record);
     } else if (is_local_operation(record.header)) {
@@ -121,6 +121,7 @@ wire::Record Outboxes::send_share(Turn& turn, SharedLink& shared, LocalRank& sen
     if (shared.link) {
       const wire::Record coded = recoded(record, shared, turn);
       std::ranges::copy(coded.body, links_.append_to(shared, coded.header, turn.now));
+      backlogs_.note_sent(shared, record.header, sender.sent_bulk_at, turn);
     }
     sent += wire::record_bytes(record.header.body_bytes);
     turn.follows_copies = wire::is_about_early_copies(record.header.kind);
@@ -154,7 +155,7 @@ void Outboxes::send_set_aside(Turn& turn, LocalRank& sender, Reach reach,
     turn.start_writing(shared.mutex);
     for (std::size_t sent = 0; !records.empty(); records.pop_front()) {
       const bool may_go = reach == Reach::kEverything || (admitted && sent < kShare);
-      if (!may_go && must_wait(turn, shared, sender.rank)) break;
+      if (!may_go && must_wait(turn, shared, sender.rank, true)) break;
       Bytes bytes = records.front().view();
       sent += bytes.size();
       bytes_aside_ -= bytes.size();
@@ -196,20 +197,28 @@ bool Outboxes::pass(Turn& turn, const wire::Record& record) {
 }
 
 // Puts the sender in line, if it must wait.
-bool Outboxes::must_wait(Turn& turn, SharedLink& shared, Rank sender) {
+bool Outboxes::must_wait(Turn& turn, SharedLink& shared, Rank sender, bool has_bulk) {
   turn.start_writing(shared.mutex);
   if (!shared.link) return false;  // a closed link has no ticks, so its line would never move
-  if (shared.line.empty() && !backlogs_.is_congested(shared, turn)) return false;
+  const bool is_held = has_bulk && backlogs_.holds_bulk_back(shared, turn);
+  if (is_held) point("bulk_held_back");
+  const bool has_turn =
+      !is_held && (shared.line.empty() || (!has_bulk && backlogs_.favours_short_epochs(turn)));
+  if (has_turn && !backlogs_.is_congested(shared, turn)) return false;
   if (std::ranges::find(shared.line, sender) == shared.line.end()) shared.line.push(sender);
   return true;
 }
 
 // Answers alone can keep a link congested. The line then gets half of what the link carries.
 void Outboxes::move_line_if_due(SharedLink& shared, const Turn& turn) {
+  if (shared.link) shared.bulk_window.note_round_trip(shared.link->round_trip());
   if (shared.line.empty() || shared.line_queued) return;
   if (shared.link) {
     const std::uint64_t carried = shared.link->out.acknowledged_bytes();
-    if (backlogs_.is_congested(shared, turn) && carried - shared.line_paid_at < 4 * kShare) return;
+    if (backlogs_.favours_short_epochs(turn)) shared.bulk_window.follow(carried);
+    const bool is_full =
+        backlogs_.is_congested(shared, turn) || backlogs_.holds_bulk_back(shared, turn);
+    if (is_full && carried - shared.line_paid_at < 4 * kShare) return;
     shared.line_paid_at = carried;
   }
   shared.line_queued = true;

@@ -11,8 +11,8 @@ enum class Reach : std::uint8_t { kUntilCongested, kEverything };
 
 class Outboxes {
  public:
-  Outboxes(const Context& context, Chores& chores, EndLog& ends, Links& links,
-           const Backlogs& backlogs, LocalRanks& ranks, Router& router)
+  Outboxes(const Context& context, Chores& chores, EndLog& ends, Links& links, Backlogs& backlogs,
+           LocalRanks& ranks, Router& router)
       : context_(context),
         chores_(chores),
         ends_(ends),
@@ -38,14 +38,14 @@ class Outboxes {
   void send_set_aside(Turn& turn, LocalRank& sender, Reach reach, const SharedLink*& admitted_to);
   bool is_local_operation(const wire::Header& header) const;
   bool pass(Turn& turn, const wire::Record& record);
-  bool must_wait(Turn& turn, SharedLink& shared, Rank sender);
+  bool must_wait(Turn& turn, SharedLink& shared, Rank sender, bool has_bulk);
   void move_line(Turn& turn, SharedLink& shared);
 
   const Context& context_;
   Chores& chores_;
   EndLog& ends_;
   Links& links_;
-  const Backlogs& backlogs_;
+  Backlogs& backlogs_;
   LocalRanks& ranks_;
   Router& router_;
   std::atomic<std::size_t> bytes_aside_ = 0;

@@ -5,6 +5,7 @@
 
 #include "base/fifo.hpp"
 #include "protocol/data/turn.hpp"
+#include "protocol/link/bulk_window.hpp"
 #include "protocol/link/link.hpp"
 #include "protocol/link/series.hpp"
 #include "wire/queue.hpp"
@@ -64,6 +65,7 @@ struct SharedLink {
   Route route;
   Fifo<Rank> line;                 // local ranks that found it congested
   std::uint64_t line_paid_at = 0;  // the bytes acknowledged when the line last moved
+  BulkWindow bulk_window;
   std::uint64_t acknowledged_at_tick = 0;
   bool stands_still = false;  // nothing was acknowledged in the last tick
   bool input_queued = false;  // as chores

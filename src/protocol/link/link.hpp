@@ -70,6 +70,7 @@ class Link {
   Time echo_for_all() const { return in.delivered() < last_end_ ? kLongAgo : echo_for_all_; }
   // Has the peer answer a frame that is stamped no earlier than `stamp`, which has passed.
   void ask_for_echo(Time stamp) { echo_wanted_ = std::max(echo_wanted_, stamp); }
+  bool awaits_echo() const { return echo_ < echo_wanted_; }
 
   void probe_at_once(Now now);
   // The same, unless there has been a probe lately.

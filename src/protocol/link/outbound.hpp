@@ -53,6 +53,7 @@ class Outbound {
 
   // The bytes of the frames that are kept, and of those that no longer are.
   std::size_t backlog() const { return backlog_; }
+  std::size_t backlog_with_open_frame() const { return backlog_ + open_.size(); }
   std::uint64_t acknowledged_bytes() const { return acknowledged_bytes_; }
   bool has_bulk() const { return backlog_ >= kLeastBulk; }
   bool has_bulk_or_will() const { return backlog_ + open_.size() >= kLeastBulk; }
