@@ -38,6 +38,11 @@ TEST_F(SqueezerTest, LeavesAFastPathAloneEvenIfMostSamplesAreLow) {
   for (int i = 0; i < 100; ++i) EXPECT_EQ(tries_in(1, kFast, 0.1) + tries_in(50, kSlow, 0.1), 0);
 }
 
+TEST_F(SqueezerTest, ShortOperationsAloneDoNotMakeAPathSeemSlow) {
+  EXPECT_FALSE(squeezer.is_path_slow(Squeezer::kLeastBytes - 8));
+  EXPECT_FALSE(squeezer.wants_rate());
+}
+
 TEST_F(SqueezerTest, FollowsAPathThatChanges) {
   tries_in(1000, kSlow, 0.5);
   EXPECT_LE(tries_in(1000, kFast, 0.5), 1);

@@ -25,7 +25,7 @@ wire::Record recoded(wire::Record record, SharedLink& shared, Turn& turn) {
   Squeezer& squeezer = shared.link->squeezer;
   if (record.header.kind == Kind::kSync) shared.sent.note_sync(record.header);
   if (record.header.kind != Kind::kOperation || bytes < SentSeries::kLeastBytes ||
-      !squeezer.is_path_slow()) {
+      !squeezer.is_path_slow(bytes)) {
     return record;
   }
   Buffer& code = turn.recoded;

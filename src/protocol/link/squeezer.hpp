@@ -34,14 +34,14 @@ class Squeezer {
     samples_ = std::min(samples_ + 1, kLeastSamples);
   }
 
-  // Whether any code could pay. Ask when there is something to compress.
-  bool is_path_slow() {
-    wants_rate_ = true;
+  // Whether any code could pay. A short operation is no sample: it measures only the round trip.
+  bool is_path_slow(std::size_t bytes) {
+    wants_rate_ |= bytes >= kLeastBytes;
     return earlier_rate_ != 0 && pays(1, 1);
   }
   // The code in space.
   bool should_try(std::size_t bytes) {
-    if (bytes < kLeastBytes || !is_path_slow()) return false;
+    if (bytes < kLeastBytes || !is_path_slow(bytes)) return false;
     if (pause_ == 0) return true;
     pause_ -= std::min(pause_, bytes);
     return false;
