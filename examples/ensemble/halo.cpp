@@ -67,8 +67,7 @@ Halo::Halo(const Options& options, const Coast& coast, const Group& group, Tally
   } else {
     MPI_Info_set(info, kLateUnlocks, "false");
     MPI_Win_set_info(mails_[0].window.win, info);
-    mails_[1] = mails_[0];
-    mails_[1].start = step_bytes;
+    odd_start_ = step_bytes;
   }
   MPI_Info_free(&info);
 }
@@ -127,7 +126,7 @@ void Halo::put(const Mail& mail, const Neighbour& to) const {
   for (int field = mail.first_field; field < mail.end_field; ++field) {
     const std::vector<double>& strip = mail.strips[to.side][field];
     const auto bytes = static_cast<int>(strip.size() * sizeof(double));
-    const auto place = static_cast<MPI_Aint>(slot(mail, opposite(to.side), field));
+    const auto place = static_cast<MPI_Aint>(slot(opposite(to.side), field));
     MPI_Put(strip.data(), bytes, MPI_BYTE, to.rank, place, bytes, MPI_BYTE, mail.window.win);
   }
   faults::at(faults::kHaloLock);
@@ -151,7 +150,7 @@ bool Halo::find_late() {
   for (const Neighbour& from : neighbours_) {
     for (int field = 0; field < fields_; ++field) {
       const auto& stamp =
-          *reinterpret_cast<const volatile Stamp*>(mail().base + slot(mail(), from.side, field));
+          *reinterpret_cast<const volatile Stamp*>(mail().base + slot(from.side, field));
       if (stamp.member_plus_one == stamp_.member_plus_one && stamp.step == stamp_.step) continue;
       late_.push_back(from.rank);
       break;
@@ -171,8 +170,7 @@ void Halo::receive(Tile& tile) {
       if (find_late()) return;
       for (const Neighbour& from : neighbours_) {
         for (int field = 0; field < fields_; ++field) {
-          const auto* strip =
-              reinterpret_cast<const double*>(mail().base + slot(mail(), from.side, field));
+          const auto* strip = reinterpret_cast<const double*>(mail().base + slot(from.side, field));
           tile.fill_halo(from.side, field, strip + kStampDoubles);
         }
       }
@@ -216,8 +214,8 @@ void Halo::confirm(Mail& mail) {
 
 void Halo::await(Mail& mail, std::span<const int> origins) {
   const auto count = static_cast<int>(origins.size());
-  MPI_Count& seen = (unlocks_late_ ? mail : mails_[0]).writes_seen;  // one for each window
-  if (const int error = MPIX_Win_await_origins(mail.window.win, count, origins.data(), &seen))
+  if (const int error =
+          MPIX_Win_await_origins(mail.window.win, count, origins.data(), &mail.writes_seen))
     MPI_Comm_call_errhandler(group_.comm, error);
 }
 

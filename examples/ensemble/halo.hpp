@@ -44,11 +44,10 @@ class Halo {
     Side side;
     int rank;
   };
-  // Where the even or the odd steps' strips go, and this rank's latest epochs there.
+  // A window, and this rank's latest epochs there.
   struct Mail {
     Window window;
     char* base = nullptr;
-    std::size_t start = 0;
     MPI_Count writes_seen = 0;
     std::array<std::vector<std::vector<double>>, kSideCount> strips;  // by side and field
     int first_field = 0;
@@ -57,10 +56,10 @@ class Halo {
     std::array<int, kSideCount> errors{};
   };
 
-  Mail& mail() { return mails_[stamp_.step % 2]; }
+  Mail& mail() { return mails_[unlocks_late_ ? stamp_.step % 2 : 0]; }
   void open(Mail& mail, std::size_t bytes, MPI_Info info);
-  std::size_t slot(const Mail& mail, int side, int field) const {
-    return mail.start + side * offsets_.back() + offsets_[field];
+  std::size_t slot(int side, int field) const {
+    return stamp_.step % 2 * odd_start_ + side * offsets_.back() + offsets_[field];
   }
   void put(const Mail& mail, const Neighbour& to) const;
   void post(Mail& mail);
@@ -78,6 +77,7 @@ class Halo {
   std::vector<std::size_t> offsets_{0};  // of each field's strip among a side's, and of their end
   std::array<Mail, 2> mails_;
   bool unlocks_late_ = false;
+  std::size_t odd_start_ = 0;  // of the odd steps' strips, if they share the even steps' window
   std::vector<Neighbour> neighbours_;
   Stamp stamp_{};
   std::vector<int> late_;
