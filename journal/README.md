@@ -62,7 +62,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [12-packets](12-packets.md) | Transports compared, and merging requests |
 | [bypass](bypass.md) | Short frames as datagrams |
 | [postcards](postcards.md) | Messages straight between ranks, since removed |
-| [early-copies](early-copies.md) | Their safe successor, and a worker that keeps the core |
+| [early-copies](early-copies.md) | Their safe successor, a worker that keeps the core, and both short and long copies between real machines |
+| [bulk-beside-epochs](bulk-beside-epochs.md) | A window that keeps long puts out of the way of short epochs |
 | [crowds](crowds.md) | Relays for a target that a thousand machines want |
 | [full-paths](full-paths.md) | Telling a full path from a sick one |
 | [turns-of-aliases](turns-of-aliases.md) | Windows of two ranks over the same bytes take turns |
@@ -129,6 +130,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [handles-and-errors](handles-and-errors.md) | Checked handles, and error codes |
 | [datatypes](datatypes.md) | How a datatype is stored and walked |
 | [messages](messages.md) | The message protocol |
+| [deputy](deputy.md) | A thread that keeps long transfers going between MPI calls |
 | [collective-algorithms](collective-algorithms.md) | How the collectives are built |
 | [same-bits](same-bits.md) | Sums that do not depend on where ranks lie |
 | [costs-of-large-communicators](costs-of-large-communicators.md) | Splits, groups, all-to-all calls and idle links at thousands of ranks |
@@ -928,6 +930,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | | [transports-across-hosts](paths/transports-across-hosts.patch) | Transports between hosts | [processor-quota](processor-quota.md) |
 | | [streaming-and-sendfile](paths/streaming-and-sendfile.patch) | Large puts without plain copies | [11-large-copies](11-large-copies.md) |
 | | [late-acknowledgments](paths/late-acknowledgments.patch) | Delayed acknowledgments | [ensemble-at-scale](ensemble-at-scale.md) |
+| | [window-by-quickest-answer](paths/window-by-quickest-answer.patch) | A window for bulk that ignores unsteady delays | [bulk-beside-epochs](bulk-beside-epochs.md) |
+| | [alternating-phases](paths/alternating-phases.patch) | A program that times two ways of sending in one job | [early-copies](early-copies.md) |
 | | [postcards](paths/postcards.patch) | Messages straight between ranks | [postcards](postcards.md) |
 | Checkpoints | [checkpoint-parity](paths/checkpoint-parity.patch) | Parity in place of second copies | [checkpoints](checkpoints.md) |
 | | [disk-writers-and-own-pieces](paths/disk-writers-and-own-pieces.patch) | Writing several packs at once, and a shorter way to restore | [checkpoints-on-disk](checkpoints-on-disk.md) |
