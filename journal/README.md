@@ -20,6 +20,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [rounds](rounds.md) | Waking a rank once in a step, and running a crowded core in rounds |
 | [dense-step](dense-step.md) | What a dense step costs: bursts, meetings in rounds, page faults, and steps in pairs |
 | [smaller-epochs](smaller-epochs.md) | When a link compresses the data of epochs |
+| [remembering-strips](remembering-strips.md) | Predicting a strip from its own past, and why the meetings of offers stay |
+| [late-unlocks](late-unlocks.md) | Answers that ride on later strips, with few ranks to a core |
 | [short-steps](short-steps.md) | When a worker runs on a core that several computing ranks share |
 | [patient-jobs](patient-jobs.md) | Why an unchanged program waits out a silence |
 | [04-ranges](04-ranges.md) | Exact ranges, paid for only at a reclaim |
@@ -939,6 +941,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | Window memory | [shared-freed-room](paths/shared-freed-room.patch) | One list of freed room for a machine | [bugs/file_limit_leaders](bugs/file_limit_leaders.md) |
 | Files | [disputed-sharers](paths/disputed-sharers.patch) | Refusing the next holder's change after a shared lock's target is lost | [bugs/unordered_changes](bugs/unordered_changes.md) |
 | Epochs | [late-unlocks](paths/late-unlocks.patch) | The example collects its unlocks after it has computed | [rounds](rounds.md) |
+| | [still-lines](paths/still-lines.patch) | A series reads an unchanging line only once | [remembering-strips](remembering-strips.md) |
 | | [steps-in-pairs](paths/steps-in-pairs.patch) | The example takes two steps for each exchange | [dense-step](dense-step.md) |
 | Measurements | [counting-switch](paths/counting-switch.patch) | A switch for the counting of time, and a benchmark that uses it | [time-accounts](time-accounts.md) |
 | Network | [one_way_black_hole](paths/one_way_black_hole.txt) | A case that shows its bug only at some rates | [bugs/one_way_black_hole](bugs/one_way_black_hole.md) |

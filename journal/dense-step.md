@@ -4,6 +4,8 @@
 
 After [rounds](rounds.md), a tile's step on a dense machine cost 1,790 µs of a core, and the bare program's 1,284. A third of the difference had no explanation.
 
+Later entries follow up its leads: [a code that remembers](remembering-strips.md), and [late unlocks](late-unlocks.md).
+
 ## Questions for real machines
 
 Each was written down before it was put to the pod, which has 16 machines of two cores.
