@@ -58,6 +58,8 @@ The other targets for mirrored windows and names, on four cores of a busy host a
 | `task_queue`, the first takes of 1,024 teams on 8 stand-ins | 0.5 s | 0.24, 0.28, 0.28 s |
 | `first_saves`, the median in a new job; among 72,000 names | The same | 0.21 to 0.24; 0.21 to 0.25 ms |
 
+The first save after 1,080 replacements was not measured again. Two runs were ended after 7 and 8 minutes, the further one at 958 replacements.
+
 ## What the simulator found
 
 - **Two holders took the window from each other 400 times a second,** if each found the other late and no third copy was ready. That was an old fault for a pair that cannot talk. The placements filled the stuck link, which then passed for a full path, and so silences were noticed 0.6 s late.
