@@ -211,6 +211,31 @@ Plan team_silences_plan(Random& random, std::size_t machines) {
   return plan;
 }
 
+Plan lone_silences_plan(Random& random, std::size_t machines, int count, std::size_t crashes) {
+  Plan plan = plan_of_teams(machines);
+  std::vector<MachineId> living(machines);
+  std::iota(living.begin(), living.end(), 0);
+  Time at = 3s;
+  for (int turn = 0; turn < count; ++turn, at += 8s) {
+    for (std::size_t loss = 0; loss <= crashes; ++loss) {
+      const MachineId victim = living[random.below(living.size())];
+      std::erase(living, victim);
+      loss == 0 ? add_fault(plan, Kind::kPowerLoss, at, {victim})
+                : add_fault(plan, Kind::kKill, at + random.between(0s, 3s), {victim});
+      plan.arrivals.push_back({.at = at + random.between(0s, 3s), .start_up = 50ms});
+    }
+    while (living.size() < machines)
+      living.push_back(static_cast<MachineId>(plan.most_machines() - (machines - living.size())));
+  }
+  for (Fault& fault : plan.faults) {
+    fault.machines.resize(plan.most_machines());
+    fault.others.resize(plan.most_machines());
+  }
+  plan.ensemble = {machines, 2, 8s, false, at, 1};
+  plan.finish = at + 600s;
+  return plan;
+}
+
 Plan exodus_plan(Random& random, std::size_t machines) {
   Plan plan = quiet_plan(machines);
   plan.job.machine_of = {0};

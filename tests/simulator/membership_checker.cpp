@@ -138,8 +138,10 @@ void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
 void MembershipChecker::measure_expulsion(MachineId subject) {
   for (const Fault& fault : simulation_.plan.faults) {
     if (fault.kind == Kind::kPowerLoss && fault.machines[subject]) {
-      simulation_.statistics.note("expelled after a loss of power, s",
-                                  seconds(simulation_.scheduler.now() - fault.at));
+      const Time waited = simulation_.scheduler.now() - fault.at;
+      simulation_.statistics.note("expelled after a loss of power, s", seconds(waited));
+      if (waited >= simulation_.plan.job.expel_after)
+        simulation_.statistics.count("losses of power waited out");
     }
   }
 }

@@ -65,3 +65,9 @@ def test_a_job_with_teams_keeps_and_tells_no_more_at_four_times_the_age(mpi):
     assert figure(old, "worlds erased") > 3 * figure(young, "worlds erased")
     for cost in ("worlds kept", "amendments kept", "bytes in a welcome"):
         assert figure(old, cost, "most") < 2 * figure(young, cost, "most")
+
+
+def test_no_machine_that_has_just_joined_puts_an_early_expulsion_off(mpi):
+    output = simulate(mpi, "lone-silences", "--machines", 12, "--victims", 0, "--seeds", 4)
+    waited = "expelled after a loss of power, s"
+    assert 4 <= figure(output, waited, "least") <= figure(output, waited, "most") < 4.6

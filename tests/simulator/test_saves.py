@@ -30,3 +30,9 @@ def test_a_silent_machine_holds_up_no_call_elsewhere_and_no_restore_is_stale(mpi
     output = simulate(mpi, "absences", "--seeds", 60)
     assert figure(output, "new seats heard of") > 100
     assert 3 < figure(output, "checkpoint call beside silences, s", "most") < 5
+
+
+def test_two_crashes_in_a_silence_leave_no_repair_waiting_for_its_lists(mpi):
+    shape = "--machines", 12, "--victims", 2, "--trials", 1
+    output = simulate(mpi, "lone-silences", *shape, "--saves", "--seeds", 12)
+    assert figure(output, "expelled after a loss of power, s", "most") < 30

@@ -2,10 +2,10 @@
 // keeps no lists, as if it had failed, but is a member in all else. It asks for a new seat itself,
 // which shows that it knows.
 //
-// None is set aside that may have missed two other losses, and an absence counts as one. So of a
-// list's three holders one is left who can pass it on, or has done so. And one that is aside cannot
-// commit a list without a successor who would hear of that, so what its ranks save is never lost to
-// a rival registrar.
+// None is set aside that may have missed another's absence and any further loss. So of a list's
+// three holders one is left who can pass it on, or has done so, unless two have failed. And one
+// that is aside cannot commit a list without a successor who would hear of that, so what its ranks
+// save is never lost to a rival registrar.
 #include "protocol/checkpoint/layout.hpp"
 #include "protocol/cluster/gossip.hpp"
 
@@ -44,6 +44,9 @@ void Gossip::follow_rest(MachineId machine, const Heartbeat& heartbeat) {
 
 // Each of its lists had three holders, or all that were established, when it last said that it had
 // passed them on. Failing that, it was so at the last write-off.
+//
+// With teams, a list that failures alone have left to it is no reason to wait. Nobody else knows of
+// it, so the machine is about to be expelled, unless the repairs that it holds up put that off.
 bool Gossip::may_have_only_list(MachineId machine) const {
   const auto rested = lists_rested_.find(machine);
   const Losses& followed = rested == lists_rested_.end() ? written_off_ : rested->second;
@@ -51,9 +54,11 @@ bool Gossip::may_have_only_list(MachineId machine) const {
   MachineSet lost = losses_since(followed).set(machine);
   MachineSet others = ~(lost | unseated());
   others.resize(established_.machines);
+  if (others.none()) return true;
+  if (directory_.start().has_teams() && (lost - roster_.final()).count() == 1) return false;
   for_each_machine(MachineSet(lost),
                    [&](MachineId each) { lost[each] = !directory_.has_retired(each); });
-  return lost.count() > checkpoint::Layout::kSuccessors || others.none();
+  return lost.count() > checkpoint::Layout::kSuccessors;
 }
 
 // A machine may have its new seat before everybody has found it live.

@@ -70,12 +70,22 @@ Heartbeat Detector::summary() const {
 // It would spare the silent in every ballot if it took them for live, and a stuck pair if it took
 // them for just back.
 void Detector::start_from(const Heartbeat& summary, Time now) {
+  joined_at_ = own_beat(now);
   for (MachineId machine = 0; machine < stamps_.size(); ++machine) {
     const bool is_silent = summary.ages[machine] == Heartbeat::kTooOld && !forgotten_[machine];
     stamps_[machine] = kLongPast;
     heard_[machine] = is_silent ? kLongPast : own_beat(now);
     set_silent(machine, is_silent, is_silent ? now : now - timing::kPairBound);
   }
+}
+
+MachineSet Detector::presumed(Time now) const {
+  MachineSet found(silent_.size());
+  for (MachineId machine = 0; machine < stamps_.size() && joined_at_ != 0; ++machine) {
+    found[machine] = !forgotten_[machine] && heard_[machine] == joined_at_ &&
+                     beat(now) - stamps_[machine] > beats(timing::kSilenceLimit);
+  }
+  return found;
 }
 
 void Detector::describe(Heartbeat& heartbeat, MachineId to, Time now) const {

@@ -41,6 +41,8 @@ class Detector {
   static Time start_grace(std::size_t machines);
 
   const MachineSet& silent() const { return silent_; }
+  // Those that this machine takes for live only because it has just joined.
+  MachineSet presumed(Time now) const;
   bool is_full(MachineId machine) const { return full_[machine]; }
   bool is_any_path_full() const { return full_.any(); }
   // Whether the transfers of this machine or of that one fill its path.
@@ -82,6 +84,7 @@ class Detector {
   Time woke_at_;
   Time slept_{};  // before woke_at_, and not yet made up by a jump
   Beat next_scan_ = 0;
+  Beat joined_at_ = 0;
 
   std::vector<Beat> stamps_;  // gossiped
   // The same on this machine's own clock, or later if a stream says so. That is not gossiped: it

@@ -103,7 +103,7 @@ void Roster::review(Time now) {
 }
 
 MachineSet Roster::suspects(Time now) const {
-  return detector_.silent() | stalls_.suspects(~live(), now) | resigned();
+  return detector_.silent() | detector_.presumed(now) | stalls_.suspects(~live(), now) | resigned();
 }
 
 // One machine, or some of one named domain of several. No copy has its twin among such machines.
@@ -144,7 +144,11 @@ Views::Opinion Roster::opinion(Time now) const {
     const Time age = std::max(expel_after_, timing::kPairBound) + opinion.deference;
     opinion.overdue = silent_for(expel_after_ + opinion.deference, now) |
                       stalls_.culprits(~opinion.live | resigned_, age, now);
-    if (lower.none()) opinion.overdue |= resigned() | dispensable(now);
+    if (lower.none()) {
+      const MachineSet early = dispensable(now);
+      opinion.overdue |= resigned() | early;
+      opinion.is_in_haste = early.any();
+    }
   }
   return opinion;
 }

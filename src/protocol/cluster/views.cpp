@@ -76,6 +76,7 @@ bool Views::tick(const Opinion& opinion, Time now) {
   // Rival proposers cost time, never safety.
   if (!is_quorum(opinion.live, opinion.crashed)) return false;
   const bool is_first = opinion.deference == 0s;
+  const Time rest = opinion.is_in_haste ? patience_ / 8 : patience_;
   if (ballot_) {
     const bool can_finish =
         opinion.live[proposer(*ballot_)] && is_quorum(opinion.live, ballot_->crashed);
@@ -83,7 +84,7 @@ bool Views::tick(const Opinion& opinion, Time now) {
     const Time patience = patience_ * (proposer(*ballot_) == self_ ? begun_ * begun_ : 1);
     if ((can_finish || !is_first) && now - voted_at_ < patience + opinion.deference) return false;
   } else if (!opinion.wants_view && !(is_first && opinion.crashed.intersects(members_)) &&
-             (opinion.overdue.none() || now - opinion.deference < rest_until_)) {
+             (opinion.overdue.none() || now - opinion.deference < idle_view_at_ + rest)) {
     return false;
   }
   live_ = opinion.live;
@@ -130,7 +131,7 @@ void Views::merge(std::uint64_t prior, const MachineSet& value, const WorldChang
 bool Views::advance(Time now) {
   if (!is_quorum(ballot_->voters, ballot_->crashed)) return false;
   if (ballot_->accepting) {
-    if (ballot_->value.none() && ballot_->changes.empty()) rest_until_ = now + patience_;
+    if (ballot_->value.none() && ballot_->changes.empty()) idle_view_at_ = now;
     enter(view_ + 1, members_ - ballot_->value, std::move(ballot_->changes));
     return true;
   }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "protocol/cluster/datagram.hpp"
+#include "protocol/now.hpp"
 
 namespace tidelock::protocol::cluster {
 
@@ -13,10 +14,11 @@ class Views {
   struct Opinion {
     MachineSet crashed;
     MachineSet live;
-    MachineSet suspects;      // whose expulsion it would vote for
-    MachineSet overdue;       // whose expulsion it would propose
-    Time deference{};         // for which it leaves proposing to lower machines
-    bool wants_view = false;  // for its wishes
+    MachineSet suspects;       // whose expulsion it would vote for
+    MachineSet overdue;        // whose expulsion it would propose
+    Time deference{};          // for which it leaves proposing to lower machines
+    bool wants_view = false;   // for its wishes
+    bool is_in_haste = false;  // a voter that spares the machine has only found it silent later
   };
 
   // `machines` are those that the job started with. A later one first calls start_from().
@@ -69,7 +71,7 @@ class Views {
   std::uint64_t accepted_ = 0;
   MachineSet accepted_value_;
   WorldChanges accepted_changes_;
-  Time rest_until_ = Time::min();
+  Time idle_view_at_ = kLongAgo;  // the last that changed nothing
 };
 
 }  // namespace tidelock::protocol::cluster
