@@ -70,11 +70,4 @@ Processors Binding::processors_for(SlotId slot, std::size_t threads) const {
   return threads <= share.size() ? share : Processors{};
 }
 
-// The slot's bits in reverse.
-std::uint32_t turn_to_start(SlotId slot) {
-  std::uint32_t turn = 0;
-  for (int bit = 0; bit < 32; ++bit) turn = turn << 1 | (number_of(slot) >> bit & 1);
-  return turn;
-}
-
 }  // namespace tidelock::launch

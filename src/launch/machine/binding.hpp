@@ -27,7 +27,4 @@ class Binding {
   std::vector<Processors> threads_;  // of those, side by side
 };
 
-// Neighbouring slots share a core, so ranks that start in this order keep all cores busy.
-std::uint32_t turn_to_start(SlotId slot);
-
 }  // namespace tidelock::launch

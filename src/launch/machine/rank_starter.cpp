@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <csignal>
-#include <map>
+#include <deque>
 #include <thread>
 
 #include "launch/system/files.hpp"
@@ -68,7 +68,7 @@ class RankStarter::Queue : public std::enable_shared_from_this<Queue> {
     for (; threads_ < kMostThreads && (threads_ - busy_) * kRanksForAThread < waiting; ++threads_) {
       std::thread(&Queue::work, shared_from_this()).detach();
     }
-    for (RankStart& each : starts) starts_.emplace(each.turn, std::move(each));
+    std::ranges::move(starts, std::back_inserter(starts_));
     added_.notify_all();
   }
 
@@ -83,7 +83,8 @@ class RankStarter::Queue : public std::enable_shared_from_this<Queue> {
     prctl(PR_SET_NAME, "tidelock-parent");
     for (std::unique_lock lock(mutex_);; --busy_) {
       added_.wait(lock, [this] { return !starts_.empty(); });
-      const RankStart next = std::move(starts_.extract(starts_.begin()).mapped());
+      RankStart next = std::move(starts_.front());
+      starts_.pop_front();
       ++busy_;
       lock.unlock();
       start(next);
@@ -141,7 +142,7 @@ class RankStarter::Queue : public std::enable_shared_from_this<Queue> {
 
   std::mutex mutex_;
   std::condition_variable added_;
-  std::multimap<std::uint32_t, RankStart> starts_;  // by turn
+  std::deque<RankStart> starts_;
   std::size_t threads_ = 0;
   std::size_t busy_ = 0;
   std::vector<std::pair<int, Fd>> inherited_;  // copies, since the engine may end meanwhile

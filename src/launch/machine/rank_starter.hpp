@@ -21,7 +21,6 @@ struct RankStart {
   Rank rank = 0;
   std::function<RankSpec()> specify;  // called on another thread; it may wait, and throw
   Strings settings;                   // to be added to those of the result
-  std::uint32_t turn = 0;             // of those that wait, the lowest starts first
 };
 
 // A child borrows this process's memory until its exec, since copying the engine's mappings would

@@ -136,7 +136,6 @@ class MachineSupervisor final : public engine::Supervisor {
       starts.push_back({rank, attempts_ ? attempts_->specify_rank(rank)
                               : teams_  ? teams_->specify_rank(rank)
                                         : specify_later_rank(later_, engine_->directory(), rank)});
-      if (teams_) starts.back().turn = turn_to_start(engine_->directory().slot_of(rank));
     }
     agent_.send("more_ranks", {{"count", ranks.size()}});
     ranks_.start_later(std::move(starts));
