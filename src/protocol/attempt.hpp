@@ -96,6 +96,7 @@ struct MachineOffer {
   State state = State::kOpen;
   std::uint32_t slots = 0;
   std::vector<SlotRun> free;  // empty unless it is open or slow
+  bool was_slow = false;
 
   std::uint32_t free_slots() const {
     std::uint32_t sum = 0;

@@ -21,13 +21,16 @@ Load Machine::measure_load(const health::CoreReading& cores) {
             .core_count = static_cast<std::uint32_t>(cores.core_count),
             .busy = health::thousandths(cores.busy_share())};
   std::int64_t highest = 0;
-  each_local([&](const LocalRank& rank) {
-    if (rank.ended || rank.finalized || !stores_.pacer().offers(rank.rank)) return;
-    const auto step = std::clamp<std::int64_t>(host_.step_of(rank.rank), 0, INT64_MAX >> 16);
-    highest = std::max(highest, step);
-    load.step += step;
-    ++load.offering_ranks;
-  });
+  for (auto& [id, world] : worlds_) {
+    for (const LocalRank& rank : world.ranks) {
+      if (rank.ended || rank.finalized || !stores_.pacer().offers(rank.rank)) continue;
+      const auto step = std::clamp<std::int64_t>(host_.step_of(rank.rank), 0, INT64_MAX >> 24);
+      if (&rank == world.ranks.data()) world.attempt.rate.note(step, running());
+      highest = std::max(highest, step);
+      load.step += step;
+      ++load.offering_ranks;
+    }
+  }
   load.step /= std::max(load.offering_ranks, 1U);
   if (highest < steps_.highest) steps_.last = std::max(steps_.last, steps_.highest);
   steps_.highest = highest;
@@ -37,7 +40,7 @@ Load Machine::measure_load(const health::CoreReading& cores) {
 
 void Machine::balance(const health::CoreReading& cores) {
   if (cores.cores == 0) return;
-  const Load load = measure_load(cores);
+  const Load load = measure_load(cores_used_.widen(cores));
   const auto offers = ask_membership(std::mem_fn(&Membership::offers));
   const auto has_room = [](const MachineOffer& offer) { return !offer.free.empty(); };
   if (std::ranges::none_of(offers, has_room)) return;

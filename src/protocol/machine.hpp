@@ -216,7 +216,8 @@ class Machine : Membership::Host,
     std::optional<AttemptStep> step;  // that the host is running
     std::optional<Time> aborted_at;
     std::optional<Rank> saver;  // that has been asked for a save, after which its team moves
-    Time ordered_until{};       // the leader wants it to move
+    ensemble::StepRate rate;
+    Time ordered_until{};  // the leader wants it to move
     bool is_warned = false;
     bool is_killed = false;
   };
@@ -311,6 +312,7 @@ class Machine : Membership::Host,
   void foresee_waits();
   std::optional<Rank> offering_rank(const LocalWorld& world);
   std::set<WorldId> teams_to_move();
+  bool had_better_finish(const LocalAttempt& attempt);
   void follow_moves();
 
   // balancing.cpp
@@ -449,6 +451,7 @@ class Machine : Membership::Host,
   std::set<WorldId> team_worlds_;  // that run, on any machine
   Time look_for_moves_at_{};
   ensemble::Balancer balancer_;
+  health::CoresUsed cores_used_;
   struct {
     std::int64_t highest = 0;  // of the ranks here, at the last look
     std::int64_t last = 0;     // as in Load

@@ -1,6 +1,7 @@
 // What a machine does for teams beyond what it does for any attempt.
 #include "base/format.hpp"
 #include "protocol/checkpoint/pacer.hpp"
+#include "protocol/health/lag.hpp"
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
@@ -65,25 +66,46 @@ std::optional<Rank> Machine::offering_rank(const LocalWorld& world) {
 
 // Those for whose ranks on draining and slow machines there is room on good ones. Every machine
 // deals the free slots out in the same order, so two do not count on the same. A team that is
-// between attempts comes first.
+// between attempts comes first, and then those on the worst machines.
 std::set<WorldId> Machine::teams_to_move() {
   if (is_closing_) return team_worlds_;  // with a save, they lose less even if they must wait
   if (!lead_.unstarted.empty()) return {};
   std::uint64_t free = 0;
   for (const MachineOffer& offer : ask_membership(std::mem_fn(&Membership::offers)))
     free += offer.state == MachineOffer::State::kOpen ? offer.free_slots() : 0;
-  std::set<WorldId> found;
-  for (auto id = team_worlds_.begin(); id != team_worlds_.end() && free > 0; ++id) {
-    if (const auto here = worlds_.find(*id); here != worlds_.end() && !offering_rank(here->second))
+  if (free == 0) return {};
+  std::multimap<double, std::pair<WorldId, std::uint64_t>, std::greater<>> by_need;
+  for (const WorldId id : team_worlds_) {
+    if (const auto here = worlds_.find(id); here != worlds_.end() && !offering_rank(here->second))
       continue;
     std::uint64_t leaving = 0;
-    for (Rank rank = directory_.world(*id).first; rank < directory_.world(*id).end; ++rank)
-      leaving += health(directory_.machine_of(rank)).summary() == Health::kGood ? 0 : 1;
-    if (leaving == 0 || leaving > free) continue;
-    free -= leaving;
-    found.insert(*id);
+    double need = 0;
+    for (Rank rank = directory_.world(id).first; rank < directory_.world(id).end; ++rank) {
+      const MachineHealth& its = health(directory_.machine_of(rank));
+      if (its.summary() == Health::kGood) continue;
+      ++leaving;
+      need = std::max(need, its.draining ? 2 : its.slowness.share_lost());
+    }
+    if (leaving > 0) by_need.emplace(need, std::pair(id, leaving));
+  }
+  std::set<WorldId> found;
+  for (const auto& [need, team] : by_need) {
+    if (team.second > free) continue;
+    free -= team.second;
+    found.insert(team.first);
   }
   return has_errands() ? std::set<WorldId>{} : found;
+}
+
+// Once some team is done, the others have their last tasks.
+bool Machine::had_better_finish(const LocalAttempt& attempt) {
+  const std::optional<double> left = attempt.rate.seconds_left(steps_.last);
+  const MachineHealth& own = health(self_);
+  if (!left || own.draining || is_closing_ ||
+      team_worlds_.size() + lead_.unstarted.size() == teams_.size())
+    return false;
+  const Time cost = health::cost_of_move(stores_.pacer().offered_bytes().value_or(0) / 2);
+  return !ensemble::move_pays(*left, own.slowness ? own.slowness.share_lost() : 0.5, cost);
 }
 
 // A move is a kill right after a save.
@@ -101,7 +123,8 @@ void Machine::follow_moves() {
       std::ranges::count(teams_, Stage::kStarting, &wire::TeamState::stage) > 0 || has_errands();
   for (auto& [id, world] : worlds_) {
     LocalAttempt& attempt = world.attempt;
-    const bool is_to_move = movers.contains(id) || running() < attempt.ordered_until;
+    const bool is_to_move =
+        (movers.contains(id) || running() < attempt.ordered_until) && !had_better_finish(attempt);
     if (!is_to_move || attempt.is_killed || attempt.is_warned || !offering_rank(world)) {
       if (!is_settling) attempt.saver.reset();
     } else if (!attempt.saver) {

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "protocol/health/cores.hpp"
+
 namespace tidelock::protocol::ensemble {
 namespace {
 
@@ -111,7 +113,7 @@ TEST(Balancer, HalvesTheMachineThatSetsThePaceOnceThatHasCostAsMuchAsAMove) {
 
   Job large = with_slow_machine();
   large.typical.bytes = 8'000'000'000;
-  EXPECT_EQ(large.run(600), 48);
+  EXPECT_EQ(large.run(600), 108);
 }
 
 TEST(Balancer, MovesNothingAmongEqualMachines) {
@@ -179,6 +181,29 @@ TEST(Balancer, SpreadsTasksThatOutlastAllOthersOnceTheWaitHasCostAsMuchAsAMove) 
   job.run(100);
   job.finish_pod(0);
   EXPECT_EQ(job.run(100), 11);
+}
+
+TEST(CoresUsed, StayThoseOfAllRanksWhenOneIsLeft) {
+  health::CoresUsed used;
+  EXPECT_EQ(used.widen({.cores = 0xff, .core_count = 8}).core_count, 8);
+  EXPECT_EQ(used.widen({.cores = 3, .core_count = 2, .ranks = 8}).core_count, 2);
+  const health::CoreReading last = used.widen({.cores = 2, .ranks = 8, .busy = {0.25, 0.75, 1}});
+  EXPECT_EQ(last.core_count, 2);
+  EXPECT_EQ(last.busy_share(), 0.5);
+}
+
+TEST(StepRate, ForeseesATasksEndByItsLatestSteps) {
+  StepRate rate;
+  Time now{};
+  for (int step = 0; step <= 100; step += 10) rate.note(step, now += 1s);
+  EXPECT_EQ(rate.seconds_left(400), 30);
+  EXPECT_EQ(rate.seconds_left(99), std::nullopt);
+  for (int step = 101; step <= 110; ++step) rate.note(step, now += 1s);
+  EXPECT_EQ(rate.seconds_left(400), 290);
+  for (int second = 0; second < 10; ++second) rate.note(110, now += 1s);
+  EXPECT_EQ(rate.seconds_left(400), std::nullopt);
+  for (const int step : {0, 20}) rate.note(step, now += 1s);
+  EXPECT_EQ(rate.seconds_left(400), 19);
 }
 
 TEST(Balancer, PromisesAnEmptyMachineOnlyOnce) {

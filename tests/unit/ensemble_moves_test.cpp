@@ -109,5 +109,43 @@ TEST(EnsembleMoves, AfterStallsOrFailedChecksEachMachineIsLeftInTurn) {
   }
 }
 
+// One team of one rank, which has just been killed on machine 0. Each machine has two slots.
+class LostRank : public testing::Test, Scheduler::Host {
+ protected:
+  LostRank() {
+    for (MachineId id = 0; id < 4; ++id)
+      offers.push_back({.slots = 2, .free = {{id, SlotId{0}, 2}}});
+    scheduler.started({{0, 1}, {{0, SlotId{1}, 1}}});
+    scheduler.ended({0, 1}, {.cause = kKilled});
+  }
+
+  MachineId destination() { return scheduler.next(offers).at(0).slots.at(0).machine; }
+
+  Scheduler scheduler{Teams{.count = 1, .size = 1, .max_restarts = 5}, *this};
+  std::vector<MachineOffer> offers;
+
+ private:
+  Date date() const override { return 1; }
+  std::string machine_name(MachineId machine) const override { return std::to_string(machine); }
+};
+
+TEST_F(LostRank, KeepsOffAMachineThatIsSlowAndIfItCanOneThatWas) {
+  EXPECT_EQ(destination(), 0);
+  offers[0].state = MachineOffer::State::kSlow;
+  offers[1].was_slow = offers[2].was_slow = true;
+  EXPECT_EQ(destination(), 3);
+  offers[3] = {.state = MachineOffer::State::kGone};
+  EXPECT_EQ(destination(), 1);
+}
+
+TEST_F(LostRank, FillsARelievedMachineOnlyInPlaceOfASlowOne) {
+  scheduler.rehome(0, 1, 2);
+  offers[0].state = MachineOffer::State::kSlow;
+  offers[1].free[0].count = offers[2].free[0].count = 1;
+  EXPECT_EQ(destination(), 3);
+  offers[3] = {.state = MachineOffer::State::kGone};
+  EXPECT_EQ(destination(), 1);
+}
+
 }  // namespace
 }  // namespace tidelock::protocol::ensemble

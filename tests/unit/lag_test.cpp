@@ -33,7 +33,7 @@ TEST(Lag, NamesAMachineAtHalfSpeedOnceThatHasCostAsMuchAsAMove) {
   Evidence evidence = with_other_work(500);
   EXPECT_EQ(periods_to_name({evidence}), 12);
   evidence.bytes_to_move = 8'000'000'000;
-  EXPECT_EQ(periods_to_name({evidence}), 168);
+  EXPECT_EQ(periods_to_name({evidence}), 448);
   for (const auto cause : {&Vitals::quota, &Vitals::stops}) {
     evidence = with_other_work(0);
     evidence.own.*cause = 450;

@@ -165,7 +165,7 @@ std::vector<MachineOffer> LaterWorlds::offers() const {
                                       : is_away      ? kAway
                                       : room.is_slow ? kSlow
                                                      : kOpen;
-    all.push_back({state, directory_.machine(id).slots, std::move(room.runs)});
+    all.push_back({state, directory_.machine(id).slots, std::move(room.runs), room.times_slow > 0});
   }
   return all;
 }

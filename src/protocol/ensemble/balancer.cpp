@@ -20,7 +20,6 @@ constexpr double kTypicalBusy = 0.7;
 // The gains are upper bounds, since a team also waits for the network.
 constexpr double kLeastGain = 1.15;
 constexpr double kNearlyAll = 0.93;  // of the best gain, which is not worth a further machine
-constexpr double kMargin = 1.5;      // by which a foreseen saving must exceed its cost
 constexpr Time kLeastLost = 4s;     // so that no short burst of other work uses up an empty machine
 constexpr Time kForgotten = 250ms;  // of the time lost, in a second that loses none
 constexpr Time kTimeToSave = 60s;   // beyond ten times the cost
@@ -31,15 +30,6 @@ double Balancer::Record::busy() const {
   double sum = 0;
   for (const Sample& each : samples) sum += each.load.busy;
   return sum / 1000 / static_cast<double>(samples.size());
-}
-
-// Tasks are taken to be as long as the longest that has ended.
-std::optional<double> Balancer::Record::seconds_left(std::int64_t last_step) const {
-  const auto step = static_cast<double>(samples.back().load.step);
-  const double made = step - static_cast<double>(samples.front().load.step);
-  if (made <= 0 || step > static_cast<double>(last_step)) return std::nullopt;
-  return (static_cast<double>(last_step) - step) / made *
-         Seconds(samples.back().at - samples.front().at).count();
 }
 
 // Ranks are bound by their slots, so a team gains only if the one that leaves was on its cores.
@@ -59,6 +49,7 @@ void Balancer::note_load(MachineId machine, const Load& load, Time now) {
   std::deque<Sample>& samples = record.samples;
   if (!samples.empty() && now - samples.back().at > kStale) samples.clear();
   samples.push_back({load, now});
+  record.rate.note(load.step, now);
   if (samples.size() > kMostSamples) samples.pop_front();
   if (samples.size() == kMostSamples && !record.teams.empty())
     record.highest_busy = std::max(record.highest_busy.value_or(0), record.busy());
@@ -123,7 +114,7 @@ bool Balancer::appraise(Pod& pod, bool is_ending, Time now) const {
     kept = std::max(kept, busy[pod.machines[i]] * record.share_kept());
     pod.gains.push_back(highest / std::max(kept, i + 1 < count ? busy[pod.machines[i + 1]] : 0));
   }
-  if (is_ending) pod.seconds_left = machines_.at(pod.machines[0]).seconds_left(last_step_);
+  if (is_ending) pod.seconds_left = machines_.at(pod.machines[0]).rate.seconds_left(last_step_);
   return pod.gains.back() >= kLeastGain;
 }
 
@@ -166,7 +157,7 @@ std::size_t Balancer::worth_relieving(const Pod& pod, std::size_t fair, std::siz
 // loses at most twice what foresight would. It costs only half of the teams anything.
 bool Balancer::pays(const Pod& pod, double gain, Time lost) {
   if (!pod.seconds_left) return lost >= std::max(pod.cost / 2, kLeastLost);
-  return *pod.seconds_left * (1 - 1 / gain) >= kMargin * Seconds(pod.cost).count();
+  return move_pays(*pod.seconds_left, 1 - 1 / gain, pod.cost);
 }
 
 // Of each two neighbours in the slots, one leaves: if possible one that moves anyway.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/attempt.hpp"
+#include "protocol/ensemble/step_rate.hpp"
 
 namespace tidelock::protocol::ensemble {
 
@@ -59,11 +60,11 @@ class Balancer {
     std::uint32_t ranks = 0;
     std::uint32_t largest_share = 0;  // the most ranks that one team has here
     Time lost{};                      // by its teams, while it set their pace
+    StepRate rate;
     Time changed_at{};
     std::optional<double> highest_busy;  // that it has ever been: the higher, the slower it is
 
     double busy() const;
-    std::optional<double> seconds_left(std::int64_t last_step) const;
     bool can_share() const;
     double share_kept() const;
   };
@@ -91,7 +92,7 @@ class Balancer {
 
   std::map<MachineId, Record> machines_;
   std::map<WorldId, Move> moves_;
-  std::int64_t last_step_ = 0;
+  std::int64_t last_step_ = 0;  // tasks are taken to be as long as the longest that has ended
 };
 
 }  // namespace tidelock::protocol::ensemble

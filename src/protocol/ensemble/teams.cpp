@@ -1,4 +1,6 @@
 // The rules in which teams differ from the members of an ensemble. See docs/teams.md.
+#include <algorithm>
+
 #include "base/format.hpp"
 #include "protocol/ensemble/placement.hpp"
 #include "protocol/ensemble/scheduler.hpp"
@@ -64,13 +66,16 @@ std::vector<AttemptStart> Scheduler::next_teams(std::vector<MachineOffer> offers
       if (offers[run.machine].state == MachineOffer::State::kSlow) run.machine = kMostMachines;
     }
   }
-  // Lost ranks undo a move only as a last resort.
-  for (const MachineId id : relieved_) {
-    MachineOffer& offer = offers[id];
-    if (offer.state == MachineOffer::State::kOpen && !offer.is_empty())
-      offer.state = MachineOffer::State::kSlow;
+  // If they can, lost ranks undo no move, and keep off machines that seem good only while empty.
+  std::vector<MachineOffer> best = offers;
+  for (MachineId id = 0; id < best.size(); ++id) {
+    if (best[id].was_slow || best[id].state == MachineOffer::State::kSlow ||
+        (relieved_.contains(id) && !best[id].is_empty()))
+      best[id].state = MachineOffer::State::kAway;
   }
-  std::vector<std::vector<SlotRun>> slots = take_slots_again(homes, offers);
+  std::vector<std::vector<SlotRun>> slots = take_slots_again(homes, best);
+  if (std::ranges::any_of(slots, &std::vector<SlotRun>::empty))
+    slots = take_slots_again(homes, offers);
   for (std::size_t i = 0; i < starts.size(); ++i) starts[i].slots = std::move(slots[i]);
   std::erase_if(starts, [](const AttemptStart& start) { return start.slots.empty(); });
   return starts;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <optional>
 
 #include "protocol/health/vitals.hpp"
@@ -28,6 +29,23 @@ struct CoreReading {
   // Or else the job has no use for the time that it does not get.
   bool is_held_up() const { return waiting > running && waiting > 0.1; }
   bool wants_all_cores() const;
+};
+
+// The cores that a machine's ranks have ever had. A reading has only those of the ranks that are
+// left, and at last of one.
+class CoresUsed {
+ public:
+  CoreReading widen(CoreReading reading) {
+    if (reading.ranks == 0) return reading;
+    reading.cores = cores_ |= reading.cores;
+    reading.core_count = count_ =
+        std::max({count_, reading.core_count, static_cast<std::size_t>(std::popcount(cores_))});
+    return reading;
+  }
+
+ private:
+  std::uint64_t cores_ = 0;
+  std::size_t count_ = 0;
 };
 
 // Fills in the figures about cores. `knows_all` says that the job has no machine but `neighbours`.

@@ -11,8 +11,10 @@
 namespace tidelock::protocol::health {
 
 // What a move of that much state from one machine is taken to cost: a save, a start and a restore.
+// The steps that are made until the save is safe are lost too, and a large save is held back.
 inline Time cost_of_move(std::uint64_t bytes) {
-  return 4s + 10ns * static_cast<std::int64_t>(std::min(bytes, std::uint64_t{1} << 50));
+  const auto all = static_cast<std::int64_t>(std::min(bytes, std::uint64_t{1} << 50));
+  return 4s + 10ns * all + 20ns * std::max<std::int64_t>(all - 1'000'000'000, 0);
 }
 
 class Lag {

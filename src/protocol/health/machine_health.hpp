@@ -1,6 +1,8 @@
 // Whether work should keep off a machine, and why. It is advice: no lock or call depends on it.
 #pragma once
 
+#include <algorithm>
+
 #include "wire/health.hpp"
 
 namespace tidelock::protocol {
@@ -27,6 +29,12 @@ struct Slowness {
   bool loses_too_much() const { return cause == Cause::kLoss && figure >= kTooMuchLoss; }
   std::uint32_t loss_to_make_up() const {
     return cause == Cause::kLoss && !loses_too_much() ? figure : 0;
+  }
+  // Of its time, beyond what is typical. A bad link is taken to cost all of it.
+  double share_lost() const {
+    const bool is_time =
+        cause == Cause::kStops || cause == Cause::kQuota || cause == Cause::kOtherWork;
+    return is_time ? (figure - std::min(figure, typical)) / 1000.0 : 1;
   }
   explicit operator bool() const { return cause != Cause::kNone; }
   friend bool operator==(const Slowness&, const Slowness&) = default;
