@@ -114,6 +114,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [storm-on-teams](storm-on-teams.md) | Goodput on teams at a loss every 60, 15 and 8 s, beside the old design, and one real pod |
 | [dense-storm](dense-storm.md) | The dense job on teams at full size: two storms, two calm runs, and where their time went |
 | [moving-teams](moving-teams.md) | Moving teams off a machine that is not sick, but sets their pace |
+| [restart-phases](restart-phases.md) | Where the restart of a pod goes on real machines, and why fuller views did not shorten it |
 | [spreading-teams](spreading-teams.md) | Giving half of a crowded machine's teams to an empty one, during a run and at its end |
 | [storm](storm.md) | 16,384 ranks on real machines, while one is lost every minute |
 | [ensemble-that-heals](ensemble-that-heals.md) | How it outlives its ranks and its job, and measures goodput |
@@ -943,5 +944,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | Epochs | [late-unlocks](paths/late-unlocks.patch) | The example collects its unlocks after it has computed | [rounds](rounds.md) |
 | | [still-lines](paths/still-lines.patch) | A series reads an unchanging line only once | [remembering-strips](remembering-strips.md) |
 | | [steps-in-pairs](paths/steps-in-pairs.patch) | The example takes two steps for each exchange | [dense-step](dense-step.md) |
+| Teams | [ends-to-the-leader](paths/ends-to-the-leader.patch) | Only the leader hears of a killed team's end | [restart-phases](restart-phases.md) |
+| | [starts-across-cores](paths/starts-across-cores.patch) | Starting ranks on all cores at once | [restart-phases](restart-phases.md) |
 | Measurements | [counting-switch](paths/counting-switch.patch) | A switch for the counting of time, and a benchmark that uses it | [time-accounts](time-accounts.md) |
 | Network | [one_way_black_hole](paths/one_way_black_hole.txt) | A case that shows its bug only at some rates | [bugs/one_way_black_hole](bugs/one_way_black_hole.md) |

@@ -44,7 +44,6 @@ On 16 + 2 real machines, two calm runs and two storms of the dense job moved no 
 
 ## Not done
 
-- Slower processors, as above.
+- Slower processors, and the end of a run, are left to [spreading](spreading-teams.md).
 - Other work on a host that several machines share is seen only in jobs of up to nine, as for health.
-- Spreading the last teams of a run over idle machines.
 - The rule has unit tests and a test on a running job. The simulator's ranks offer no saves, so it does not run there.
