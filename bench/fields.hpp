@@ -7,6 +7,7 @@
 
 #include <bit>
 #include <cmath>
+#include <filesystem>
 #include <fstream>
 #include <random>
 #include <span>
@@ -51,6 +52,21 @@ class Fields {
 
   std::vector<double> pattern_;
 };
+
+// Of all teams.
+inline int ranks_of_engine() {
+  int ranks = 0;
+  for (const auto& process : std::filesystem::directory_iterator("/proc")) {
+    if (process.path().string().ends_with("self")) continue;  // itself again
+    std::ifstream stat(process.path() / "stat");
+    std::string name;
+    std::string state;
+    pid_t id = 0;
+    pid_t parent = 0;
+    if (stat >> id >> name >> state >> parent && parent == getppid()) ++ranks;
+  }
+  return ranks;
+}
 
 // Of the process that started this rank, which is its engine.
 inline double engine_peak_bytes() {

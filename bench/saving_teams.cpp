@@ -52,12 +52,8 @@ int main(int argc, char** argv) {
   int teams = 0;
   int attempt = 0;
   int me = 0;
-  int neighbours = 0;
-  MPI_Comm machine = MPI_COMM_NULL;
   MPIX_Team_info(&team, &teams, &attempt);
   MPI_Comm_rank(MPI_COMM_WORLD, &me);
-  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &machine);
-  MPI_Comm_size(machine, &neighbours);
   const double bytes = std::stod(argv[2]) * (1 << 20);
   const auto count = static_cast<std::size_t>(bytes) / sizeof(double);
   const auto cells = std::make_unique_for_overwrite<double[]>(count);
@@ -77,10 +73,12 @@ int main(int argc, char** argv) {
   }
   if (step >= 0) fields.check(state, step);
   double pause = 0;
+  int neighbours = 1;
   while (++step < std::stoi(argv[4])) {
     const Instant began = Clock::now();
     fields.fill(state, step);
     std::this_thread::sleep_until(began + Seconds(1));
+    neighbours = std::max(neighbours, ranks_of_engine());
     const double offered = MPI_Wtime();
     (step == 0 ? MPIX_State_save : MPIX_State_offer)(MPI_COMM_WORLD, name.c_str(), step);
     if (step > 0) pause = std::max(pause, MPI_Wtime() - offered);

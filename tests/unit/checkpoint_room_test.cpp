@@ -191,6 +191,33 @@ TEST(CheckpointRoom, IsLeftForRanksThatTheMachineCouldRun) {
   EXPECT_TRUE(room.claim({}, 60, {10}));
 }
 
+TEST(CheckpointRoom, AQuarterOfAMachinesHugeStatesSaveAtATimeUnlessAsked) {
+  const wire::CheckpointOffer offer{256 << 20, 0, 1};
+  Pacer pacer(600s, 0s, [](std::size_t) { return true; });
+  for (Rank rank = 0; rank < 8; ++rank) pacer.advise(rank, offer, 0s);
+  for (Rank rank = 0; rank < 3; ++rank)
+    EXPECT_EQ(pacer.reserve(rank, rank + 1, offer, 0s), rank < 2);
+  pacer.save_ended(0, true);
+  EXPECT_TRUE(pacer.reserve(2, 3, offer, 1s));
+  pacer.ask_all(false);
+  for (Rank rank = 3; rank < 8; ++rank) EXPECT_TRUE(pacer.reserve(rank, rank + 1, offer, 1s));
+}
+
+TEST(CheckpointRoom, ALargeSaveCostsWhatTheStepsLostAndNoLessThanItsGuessUntilOneIsDone) {
+  Pacer pacer(-1s, 0s, [](std::size_t) { return true; });
+  const auto seconds = [&](Time pause, Time drag) {
+    const wire::CheckpointOffer offer{
+        .bytes = 256 << 20, .pause_ns = pause.count(), .machines = 1, .drag_ns = drag.count()};
+    return pacer.advise(0, offer, 0s).value() / 1s;
+  };
+  const auto guessed = seconds(0s, 0s);
+  EXPECT_EQ(seconds(1s, 0s), guessed);
+  pacer.note_work(0, 1s);
+  pacer.save_ended(0, true);
+  EXPECT_EQ(seconds(1s, 0s), 120);
+  EXPECT_EQ(seconds(2s, 3s), 240);
+}
+
 TEST(CheckpointRoom, AnOfferThatGaveWayIsSoonTriedAgain) {
   const wire::CheckpointOffer offer{1000, 0, 1};
   Pacer pacer(600s, 0s, [](std::size_t) { return true; });

@@ -28,6 +28,8 @@ constexpr Time kUnknownGap = 300s;
 constexpr std::size_t kMostNames = 256;  // of a rank, before lapsed ones are forgotten
 constexpr Time kLongestWay = 120s;       // that a save gives to others
 constexpr Time kNever = 1000h;
+// Ranks with this much take turns even where there is memory. Their saves share the link anyway.
+constexpr std::int64_t kHugeState = 64 << 20;
 // The cost of a first save is guessed.
 constexpr Seconds kPerSave = 2ms;
 constexpr double kBytesPerSecond = 500e6;
@@ -38,12 +40,16 @@ constexpr double kLargeBytesPerSecond = 60e6;  // for the rest of a large state
 // share its cores and its link, so a first guess goes by `all_bytes`, which they have together.
 Seconds cost_of(const wire::CheckpointOffer& offer, Time work, std::uint64_t all_bytes) {
   const bool is_large = offer.bytes >= kLargeSegment;
-  if (offer.pause_ns > 0)
-    return Time(offer.pause_ns) +
-           std::max(Seconds(work), Seconds(Time(offer.drag_ns)) * (is_large ? 2 : 0));
   const auto rest = static_cast<double>(is_large ? offer.bytes - kLargeSegment : 0);
-  return kPerSave + Seconds(std::max(static_cast<double>(all_bytes) / kBytesPerSecond,
-                                     rest / kLargeBytesPerSecond));
+  const Seconds guess =
+      kPerSave + Seconds(std::max(static_cast<double>(all_bytes) / kBytesPerSecond,
+                                  rest / kLargeBytesPerSecond));
+  if (offer.pause_ns <= 0) return guess;
+  const Seconds measured =
+      Time(offer.pause_ns) +
+      std::max(Seconds(work), Seconds(Time(offer.drag_ns)) * (is_large ? 2 : 0));
+  // A save that its task's end has cut short shows only its pause.
+  return is_large && work == 0s ? std::max(measured, guess) : measured;
 }
 
 }  // namespace
@@ -159,7 +165,10 @@ bool Pacer::reserve(Rank rank, ContextId group, const wire::CheckpointOffer& off
     all += waiter.bytes;
     has_rival = true;
   }
-  if (!has_rival || has_room_(all)) {
+  const bool is_urgent =
+      fixed_ == 0s || saver.is_asked || std::ranges::any_of(saver.series, &Series::is_owed);
+  const bool is_over_a_quarter = offer.bytes >= kHugeState && !is_urgent && all > offered_ / 2;
+  if (!has_rival || (!is_over_a_quarter && has_room_(all))) {
     waiters_.erase(group);
     return true;
   }
