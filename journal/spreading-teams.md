@@ -21,7 +21,7 @@ One rule serves both cases. It asks only how busy each machine of a pod is, and 
 ## Measured
 
 Two pods of the large job, `--tile 440 --steps 600 --members 16`, on 32 virtual machines of two cores, with or without four spares. The limit is the steps over the bare program's rate on both pods, just before the run.
-For a slow processor, the ranks of one machine burned as much time again as each step had taken them. Every run gave the same answer. Each figure is one run, and the code changed between most of them, so only the pairs marked * differ in nothing but the moves. The faster pod's end varied from 156 to 199 s for no reason of ours.
+For a slow processor, the ranks of one machine burned as much time again as each step had taken them. Every run gave the same answer. Each figure is one run, and the code changed between most of them, so only the pairs marked * differ in nothing but the moves. The other pod's end varied from 172 to 199 s for no reason of ours.
 
 | Seconds | Without moves | With moves |
 |---|---|---|
@@ -49,7 +49,7 @@ We did not let a team give up its save on a machine that is stopped most of the 
 
 ## What stands in the way
 
-- **The pods' own bounds differ,** by 28 against 37 steps a second, and the limit adds them up. The slower pod ran within 1.05 to 1.22 of its own bound. Its machines had no single straggler: their loads fell evenly from 99% to 50%, so two spares gain about 15%. Only swapping machines between busy pods could even that out.
+- **The pods' own bounds differ,** by 28 against 37 steps a second, and the limit adds them up. The slower pod ran within 1.10 to 1.22 of its own bound. Its machines had no single straggler: their loads fell evenly from 99% to 50%, so two spares gain about 15%. Only swapping machines between busy pods could even that out.
 - The teams of a pod end up to 20 s apart, and its machines are not empty before the last has.
 - Teams that have cores to themselves are not spread, nor those that lie side by side on different cores of a machine.
 - The dense job has not run with these moves, and the simulator, whose ranks offer no saves, does not run them.
