@@ -71,7 +71,7 @@ Keeping the core, by itself and on a noisier machine, took a round trip from 35.
 ## Between real machines
 
 The questions were whether early copies gain anything there, and whether long messages should get them too. The machines were four virtual ones of four cores, whose tunnels take 1.5 to 4 ms for a round trip.
-Whole jobs differed threefold from one run to the next, and showed nothing. So [one job](paths/alternating-phases.patch) switched between two ways every 30 to 40 turns, 7 to 21 times, in a build with a switch. A gain is the median of those pairs' ratios, and most rows have two jobs.
+Whole jobs differed threefold from one run to the next, and showed nothing. So [one job](paths/alternating-phases.patch) switched between two ways every 30 to 40 turns, 7 to 21 times, in a build with a switch. A gain is the median of those pairs' ratios in one job.
 
 | Row | Ranks/machines | Without, ms | Gain | Quartiles |
 |---|---|--:|--:|--:|
@@ -79,14 +79,18 @@ Whole jobs differed threefold from one run to the next, and showed nothing. So [
 | Allreduce | 8/4 | 2.8, 2.3 | 1.05, 1.14 | 0.87–1.25 |
 | Time step, 1 KiB | 8/4 | 4.3, 5.1 | 1.09, 1.04 | 0.91–1.23 |
 | | 16/4 | 4.5, 4.3 | 1.15, 1.15 | 0.98–1.35 |
-| Long copies too: time step, 8 KiB | 8/4 | 4.4, 4.5 | 1.03, 0.95 | 0.82–1.11 |
-| | 16/4 | 4.0, 9.2 | 0.96, 0.92 | 0.74–1.08 |
-| The same, 30 KiB | 16/4 | 5.3, 19 | 0.98, 1.02 | 0.86–1.34 |
-| The same, 64 KiB | 8/4 | 6.6 | 0.99 | 0.85–1.15 |
+| Long copies too: time step, 8 KiB | 8/4 | 6.0, 13 | 0.92, 1.00 | 0.74–1.35 |
+| | 16/4 | 16 | 1.09 | 0.92–1.22 |
+| The same, 30 KiB | 8/4 | 5.7 | 1.01 | 0.84–1.08 |
+| | 16/4 | 15 | 1.05 | 0.95–1.38 |
+| The same, 64 KiB | 8/4 | 17 | 0.98 | 0.89–1.25 |
+| | 16/4 | 11 | 0.92 | 0.83–1.09 |
+
+Seven earlier jobs with long copies, in a quieter hour, gained 0.92 to 1.03. In those, a clash of ports may have left some rank without its stream.
 
 **Early copies stay.** All eight jobs gained, by 0.2 to 0.8 ms a turn. That is far more than on loopback, presumably since waking a thread costs that much on such machines.
 
-**Long ones were not added.** The prototype sends them on a TCP stream between the two ranks. On loopback it gains 1.3 to 1.7 times at 30 and 64 KiB, and here nothing. It would be one more route, with a handshake and a draining at partings still to write. A network with round trips of some tens of microseconds may judge otherwise, and we had none.
+**Long ones were not added.** The prototype sends them on a TCP stream between the two ranks. On a busy host's loopback it gains 1.1 to 1.3 times by this method, and up to 1.8 between jobs. Here it gains nothing. It would be one more route, with a handshake and a draining at partings still to write. A network with round trips of some tens of microseconds may judge otherwise, and we had none.
 Its queues of 1 MiB and its rarer credits gained nothing by themselves, in three runs of each of six rows.
 
 So time steps of 8 to 64 KiB miss their target of 1.3 times the best peer. On these machines at 16/4 they are about level with MPICH over libfabric's TCP: 0.89, 1.16 and 0.88 of its speed at 8, 30 and 64 KiB, by medians of five alternating jobs that differ up to twofold.
