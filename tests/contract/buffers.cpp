@@ -58,6 +58,9 @@ void send_in_two_parts(MPI_Comm comm) {
   MPI_Type_commit(&halves);
   MPI_Request request = MPI_REQUEST_NULL;
   CHECK_MPI(MPI_Isend(data.data(), 1, halves, kReceiver, 0, comm, &request));
+  // After an error, the send goes on only in calls.
+  CHECK_CLASS(MPI_Send(nullptr, 0, MPI_BYTE, ranks, 0, MPI_COMM_WORLD), MPI_ERR_RANK);
+  cue("offered");
   receive_word(kReceiver);
   cue("streaming");
   await("reused");
@@ -71,6 +74,7 @@ void send_in_two_parts(MPI_Comm comm) {
 void receive_the_first_part(MPI_Comm comm) {
   std::vector<Cell> buffer(kMessageCells);
   MPI_Request request = MPI_REQUEST_NULL;
+  await("offered");
   CHECK_MPI(MPI_Probe(kSender, 0, comm, MPI_STATUS_IGNORE));
   CHECK_MPI(MPI_Irecv(buffer.data(), kMessageCells, MPI_INT64_T, kSender, 0, comm, &request));
   send_word(kSender);
