@@ -7,7 +7,8 @@ from harness.cases import TESTS, cases_of
 # Their tests run the case "all", or each of cases_of().
 RUN_WHOLE = (
     r"create/\w+|messaging/(messages|communicators|threads|callbacks|cancellations)"
-    r"|messaging/deputy|files/(semantics|overwrites|locks)|collectives/(growth|large_models)|state/calls"
+    r"|messaging/deputy"
+    r"|files/(semantics|overwrites|locks)|collectives/(growth|large_models)|state/calls"
 )
 
 
