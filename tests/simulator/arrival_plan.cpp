@@ -215,10 +215,11 @@ Plan lone_silences_plan(Random& random, std::size_t machines, int count, std::si
   Plan plan = plan_of_teams(machines);
   std::vector<MachineId> living(machines);
   std::iota(living.begin(), living.end(), 0);
+  const std::size_t spared = crashes == 0 ? random.below(2) : 0;
   Time at = 3s;
   for (int turn = 0; turn < count; ++turn, at += 8s) {
     for (std::size_t loss = 0; loss <= crashes; ++loss) {
-      const MachineId victim = living[random.below(living.size())];
+      const MachineId victim = living[spared + random.below(living.size() - spared)];
       std::erase(living, victim);
       loss == 0 ? add_fault(plan, Kind::kPowerLoss, at, {victim})
                 : add_fault(plan, Kind::kKill, at + random.between(0s, 3s), {victim});
@@ -227,6 +228,8 @@ Plan lone_silences_plan(Random& random, std::size_t machines, int count, std::si
     while (living.size() < machines)
       living.push_back(static_cast<MachineId>(plan.most_machines() - (machines - living.size())));
   }
+  for (Time from = 1s; spared != 0 && from < at; from += 1s)
+    add_fault(plan, Kind::kPause, from, {0}).duration = 950ms;
   for (Fault& fault : plan.faults) {
     fault.machines.resize(plan.most_machines());
     fault.others.resize(plan.most_machines());

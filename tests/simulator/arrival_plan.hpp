@@ -38,7 +38,8 @@ Plan absences_plan(Random& random, std::size_t machines);
 // half of the plans, machines crash and join among them.
 Plan team_silences_plan(Random& random, std::size_t machines);
 // `count` times, a machine of teams loses power. Before it is found silent, `crashes` others crash,
-// and as many join as are lost.
+// and as many join as are lost. In half of the plans without crashes, the first machine keeps being
+// stopped.
 Plan lone_silences_plan(Random& random, std::size_t machines, int count, std::size_t crashes);
 // A machine is cut off while the other two admit three more. Those two crash, and the cut heals.
 Plan sponsors_crash_plan(Random& random);

@@ -137,9 +137,14 @@ void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
 
 void MembershipChecker::measure_expulsion(MachineId subject) {
   for (const Fault& fault : simulation_.plan.faults) {
-    if (fault.kind == Kind::kPowerLoss && fault.machines[subject]) {
+    if (fault.kind == Kind::kPowerLoss && fault.machines[subject] &&
+        fault.at <= simulation_.scheduler.now()) {
       const Time waited = simulation_.scheduler.now() - fault.at;
-      simulation_.statistics.note("expelled after a loss of power, s", seconds(waited));
+      const bool any_stops =
+          std::ranges::count(simulation_.plan.faults, Kind::kPause, &Fault::kind) > 0;
+      simulation_.statistics.note(
+          any_stops ? "expelled beside stops, s" : "expelled after a loss of power, s",
+          seconds(waited));
       if (waited >= simulation_.plan.job.expel_after)
         simulation_.statistics.count("losses of power waited out");
     }

@@ -10,8 +10,8 @@ namespace {
 constexpr int kFlushesPerTick = 3;
 constexpr int kBatchesAtOnce = 4;
 constexpr int kAmendmentsAtOnce = 16;
-// A machine that wakes may find many past views waiting. After this many in a tick it leaves its next ballot
-// to the next, and after far more it passes none on.
+// A machine that wakes may find many past views waiting. After this many in a tick it leaves its
+// next ballot to the next, and after far more it passes none on.
 constexpr int kMostMissedViews = 16;
 
 }  // namespace
@@ -172,14 +172,14 @@ void Gossip::learn(const NewsItem& item, Time now) {
   }
 }
 
-// Only the lowest live machine proposes an early expulsion, and the next may take itself for that.
+// Only the two lowest live machines propose an early expulsion, and the next may take itself for
+// one.
 void Gossip::announce_repairs(Time now) {
   roster_.note_repairs(now);
   const MachineSet able = roster_.live() - roster_.resigned();
-  const auto lowest = able.find_first();
-  for (const auto to : {lowest, able.find_next(lowest)}) {
-    if (to != MachineSet::npos && to != self_)
-      send(static_cast<MachineId>(to), {.repairs = Repairs{}});
+  auto to = able.find_first();
+  for (int left = 3; left > 0 && to != MachineSet::npos; --left, to = able.find_next(to)) {
+    if (to != self_) send(static_cast<MachineId>(to), {.repairs = Repairs{}});
   }
 }
 

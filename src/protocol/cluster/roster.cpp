@@ -144,9 +144,11 @@ Views::Opinion Roster::opinion(Time now) const {
     const Time age = std::max(expel_after_, timing::kPairBound) + opinion.deference;
     opinion.overdue = silent_for(expel_after_ + opinion.deference, now) |
                       stalls_.culprits(~opinion.live | resigned_, age, now);
-    if (lower.none()) {
-      const MachineSet early = dispensable(now);
-      opinion.overdue |= resigned() | early;
+    if (lower.none()) opinion.overdue |= resigned();
+    // The lowest may be too slow to find anybody silent, or have fallen silent itself.
+    if (lower.count() <= 1) {
+      const MachineSet early = dispensable(lower.none() ? now : now - timing::kProbeEvery);
+      opinion.overdue |= early;
       opinion.is_in_haste = early.any();
     }
   }
