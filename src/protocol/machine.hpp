@@ -382,6 +382,7 @@ class Machine : Membership::Host,
 
   // placements.cpp
   void placements_wished(const std::vector<mirror::Placement>& placements) override;
+  void holder_left_out(MachineId holder) override;
   void placed(const mirror::Placement& placement) override;
   bool to_mirror(Turn& turn, const wire::Record& record) override;
 

@@ -81,6 +81,7 @@ void Machine::seat_changed(std::uint32_t index) {
 }
 
 void Machine::told_aside(std::uint32_t seat_changes) {
+  post([this] { mirrors_.warned(turn_); });
   stores_.hide_crashes_ahead_of(seat_changes);
   tell_membership(&Membership::note_told_aside, seat_changes);
 }

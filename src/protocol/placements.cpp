@@ -7,6 +7,11 @@ void Machine::placements_wished(const std::vector<mirror::Placement>& placements
   post([=, this] { tell_membership(&Membership::wish_placements, placements); });
 }
 
+// A word of no changes of seats takes no seat away, and so warns only the mirrored windows.
+void Machine::holder_left_out(MachineId holder) {
+  post([=, this] { host_.set_aside(holder, 0); });
+}
+
 void Machine::placed(const mirror::Placement& placement) {
   mirrors_.placed(placement);
   post([this] { mirrors_.follow_placements(turn_); });

@@ -232,6 +232,7 @@ void Connections::read(LinkId id, SocketPtr& socket) {
       const bool knows_less = node_.directory().machines() < socket->peer_knows;
       disconnect(socket);
       if (segment.kind == Kind::kReset || knows_less) return;
+      for (SocketPtr& lifeline : lifelines_[id.peer]) read({id.peer, kLifeline}, lifeline);
       for (auto& [link, stream] : streams_) {
         if (link.peer == id.peer) read(link, stream.socket);  // its final records
       }

@@ -61,7 +61,6 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "storm") return storm_plan(random, options.machines, options.trials);
   if (options.scenario == "absences") return absences_plan(random, options.machines);
   if (options.scenario == "exodus") return exodus_plan(random, options.machines);
-  if (options.scenario == "brief-cut") return brief_cut_plan(random, options.machines);
   if (options.scenario == "sponsors-crash") return sponsors_crash_plan(random);
   if (options.scenario == "joins-in-delay") return joins_in_delay_plan(random, options.machines);
   if (options.scenario == "unheard-end") return unheard_end_plan(random, options.machines);
@@ -75,6 +74,8 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   const auto length_or = [&](double usual) {
     return duration_cast<Time>(std::chrono::duration<double>(options.pause.value_or(usual)));
   };
+  if (options.scenario == "brief-cut")
+    return brief_cut_plan(random, options.machines, options.victims, length_or(0));
   if (options.scenario == "in-a-row")
     return in_a_row_plan(options.machines, options.victims, length_or(3));
   if (options.scenario == "silent-start") return silent_start_plan(options.machines);

@@ -2,7 +2,7 @@
 
 namespace tidelock::simulator {
 
-Plan brief_cut_plan(Random& random, std::size_t machines) {
+Plan brief_cut_plan(Random& random, std::size_t machines, std::size_t victims, Time still) {
   Plan plan = quiet_plan(machines);
   for (MachineEntry& machine : plan.job.machines) machine.slots = 1;
   Fault outage{.kind = random.pick({Fault::Kind::kCut, Fault::Kind::kCutIn, Fault::Kind::kPause}),
@@ -10,11 +10,24 @@ Plan brief_cut_plan(Random& random, std::size_t machines) {
                .duration = random.between(200ms, 1s),
                .machines = plan.nobody().set(random.below(machines)),
                .others = plan.nobody()};
+  while (outage.machines.count() < victims) outage.machines.set(random.below(machines));
+  if (still > 0s) {
+    outage.kind = Fault::Kind::kPause;
+    outage.duration += still;
+    outage.still_clock = true;
+    plan.finish = outage.end() + 10s;
+  }
   const Fault crash{.kind = Fault::Kind::kKill,
                     .at = outage.end() + random.between(0s, 200ms) - 100ms,
                     .machines = ~outage.machines,
                     .others = plan.nobody()};
   plan.faults = {outage, crash};
+  if (victims == 1) return plan;
+  plan.faults.push_back({.kind = Fault::Kind::kLinkCut,
+                         .at = outage.at,
+                         .duration = outage.duration + 1s,
+                         .machines = plan.nobody().set(outage.machines.find_first()),
+                         .others = crash.machines});
   return plan;
 }
 

@@ -151,8 +151,10 @@ struct Plan {
 
 // A job of that many machines, with one rank on each, no locks and no faults.
 Plan quiet_plan(std::size_t machines);
-// One machine is away for under a second, and all others crash as it returns.
-Plan brief_cut_plan(Random& random, std::size_t machines);
+// The victims are away for under a second, and all others crash as they return. Unless `still` is
+// zero, they are paused with their clocks, and for that much longer. Of several victims, one then
+// hears only the other victims for a second.
+Plan brief_cut_plan(Random& random, std::size_t machines, std::size_t victims, Time still);
 // Later worlds use mirrored windows. Amid any faults, some more of those last as long as the job.
 void add_mirror_users(Plan& plan, bool amid_single_losses);
 // Zero machines means a random number of them.

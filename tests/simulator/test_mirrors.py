@@ -19,6 +19,21 @@ def test_a_holder_that_was_left_out_unawares_serves_no_old_copy(mpi):
     assert figure(output, "mirrored windows found lost") > 10
 
 
+@pytest.mark.parametrize(
+    "pause", [("--pause", 0.3), ("--pause", 4, "--saves")], ids=["late", "aside"]
+)
+def test_nor_does_one_that_was_paused_with_its_clock(mpi, pause):
+    output = simulate(mpi, "brief-cut", "--mirrors", "--machines", 3, *pause, "--seeds", 60)
+    assert figure(output, "mirrored windows found lost") > 10
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True)
+def test_nor_if_another_paused_machine_tells_it_of_the_crashes(mpi):
+    options = "--mirrors", "--machines", 5, "--victims", 2, "--pause", 0.3, "--seeds", 100
+    run = mpi.spawn(mpi.program("simulator/simulator"), "brief-cut", *options)
+    assert "had been saved" not in run.wait(timeout=900, check=False).stdout
+
+
 @pytest.mark.parametrize("machines", [3, 8])
 def test_a_window_outlives_every_machine_that_the_job_started_with(mpi, machines):
     output = simulate(mpi, "storm", "--mirrors", "--machines", machines, "--trials", 16)

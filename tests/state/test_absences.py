@@ -1,5 +1,7 @@
 """Saves and restores beside a machine that is silent, and is not expelled."""
 
+import time
+
 import pytest
 
 from harness.faults import Job
@@ -69,6 +71,28 @@ def test_a_silent_machine_outlives_all_the_others_and_restores_nothing_stale(
     job.strike("crash", 0, 2)
     cue.write_text("2")
     net.heal() if net else job.wake("freeze", 1)
+    assert "rank 1 passed" in job.wait(60, lost=[0, 2])
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("names", [0, 12], ids=["left_out", "set_aside"])
+def test_a_holder_that_slept_with_its_clock_through_all_crashes_serves_no_old_copy(
+    mpi, tmp_path, monkeypatch, network, names
+):
+    monkeypatch.setenv("LD_PRELOAD", str(mpi.program("preload/libstill_clock.so")))
+    cue = tmp_path / "cue"
+    words = f"cue={cue}", "mirror=1", f"names={names}"
+    net = network(3)
+    job = Job(mpi, "state/last_survivor", *words, ranks=3, machines=3, net=net)
+    job.strike("freeze", 1)
+    net.isolate(1)  # a paused host takes no packets
+    cue.write_text("1")
+    job.await_lines("has saved", [0])
+    job.strike("crash", 0, 2)
+    cue.write_text("2")
+    net.heal()
+    time.sleep(3.1)  # the closes come again, and the preloaded clock skips only a gap of over 3 s
+    job.wake("freeze", 1)
     assert "rank 1 passed" in job.wait(60, lost=[0, 2])
 
 

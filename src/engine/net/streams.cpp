@@ -124,6 +124,11 @@ bool Streams::close_is_proof(const Hello& hello) const {
 }
 
 void Streams::crash_confirmed(MachineId id) {
+  for (const Fd& lifeline : lifelines_[id]) {
+    std::uint32_t word = 0;
+    while (lifeline && recv(lifeline.get(), &word, sizeof word, 0) == sizeof word)
+      machine_.told_aside(word);
+  }
   for (std::uint32_t link_index = 0; link_index < links_per_peer_; ++link_index) {
     transport_.read_all(machine_.data(), machine_.turn(), {id, link_index});  // its final records
   }

@@ -22,6 +22,7 @@ struct MirroredWindows::Parts final : mirror::Host {
   void wish(const std::vector<mirror::Placement>& placements) override {
     control.placements_wished(placements);
   }
+  void leave_out(MachineId holder) override { control.holder_left_out(holder); }
   std::uint64_t failures() override {
     turn->stop_writing();
     data.ends().look_for_deaths();
@@ -170,6 +171,10 @@ void MirroredWindows::health_changed(Turn& turn, MachineId machine, const Machin
 
 void MirroredWindows::machine_joined(Turn& turn) {
   parts_->enter(turn, [&] { parts_->mirrors.machine_joined(); });
+}
+
+void MirroredWindows::warned(Turn& turn) {
+  parts_->enter(turn, [&] { parts_->mirrors.warned(); });
 }
 
 void MirroredWindows::tick(Turn& turn) {

@@ -19,6 +19,7 @@ class MirroredWindows {
    public:
     virtual void checkpoint_event(const CheckpointEvent& event) = 0;
     virtual void placements_wished(const std::vector<mirror::Placement>& placements) = 0;
+    virtual void holder_left_out(MachineId holder) = 0;  // as in mirror::Host
 
    protected:
     ~Control() = default;
@@ -39,6 +40,7 @@ class MirroredWindows {
   void machine_changed(Turn& turn, MachineId machine, MachineState state);
   void health_changed(Turn& turn, MachineId machine, const MachineHealth& health);
   void machine_joined(Turn& turn);
+  void warned(Turn& turn);
   void tick(Turn& turn);
   bool is_drained(Turn& turn);
   void describe(Turn& turn, Snapshot& snapshot);

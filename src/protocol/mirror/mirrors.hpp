@@ -20,6 +20,7 @@ class Mirrors final : Post {
   void machine_changed(MachineId machine, MachineState state);
   void health_changed(MachineId machine, const MachineHealth& health);
   void woke(Time slept);
+  void warned() { absence_.warned(around_.now); }
   void machine_joined() { is_review_due_ = true; }
 
   // These two return false if no rank may send the record.

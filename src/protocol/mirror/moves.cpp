@@ -50,7 +50,12 @@ void Mirrors::follow(Window& window, const Placement& next) {
   if (next.holders.front() != self_) window.may_be_stale = false;  // that host vouches for it
   if (window.sender) window.sender->follow(next.holders.front(), window.reign);
   mark(window);
-  if (next.holders.front() == self_) announce(window);
+  if (next.holders.front() == self_) {
+    announce(window);
+    for (const MachineId id : old.holders) {
+      if (!window.is_held_by(id) && !is_final(machines_.state(id))) host_.leave_out(id);
+    }
+  }
 
   const auto is_lost = [&](MachineId id) {
     return !machines_.is_prompt(id) && machines_.state(id) != MachineState::kRetired;
