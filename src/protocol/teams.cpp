@@ -1,7 +1,7 @@
 // What a machine does for teams beyond what it does for any attempt.
 #include "base/format.hpp"
 #include "protocol/checkpoint/pacer.hpp"
-#include "protocol/health/lag.hpp"
+#include "protocol/ensemble/leaving.hpp"
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
@@ -74,38 +74,22 @@ std::set<WorldId> Machine::teams_to_move() {
   for (const MachineOffer& offer : ask_membership(std::mem_fn(&Membership::offers)))
     free += offer.state == MachineOffer::State::kOpen ? offer.free_slots() : 0;
   if (free == 0) return {};
-  std::multimap<double, std::pair<WorldId, std::uint64_t>, std::greater<>> by_need;
+  std::vector<ensemble::Leaver> teams;
   for (const WorldId id : team_worlds_) {
     if (const auto here = worlds_.find(id); here != worlds_.end() && !offering_rank(here->second))
       continue;
-    std::uint64_t leaving = 0;
-    double need = 0;
-    for (Rank rank = directory_.world(id).first; rank < directory_.world(id).end; ++rank) {
-      const MachineHealth& its = health(directory_.machine_of(rank));
-      if (its.summary() == Health::kGood) continue;
-      ++leaving;
-      need = std::max(need, its.draining ? 2 : its.slowness.share_lost());
-    }
-    if (leaving > 0) by_need.emplace(need, std::pair(id, leaving));
+    teams.push_back({.world = id});
+    for (Rank rank = directory_.world(id).first; rank < directory_.world(id).end; ++rank)
+      teams.back().count_rank_on(health(directory_.machine_of(rank)));
   }
-  std::set<WorldId> found;
-  for (const auto& [need, team] : by_need) {
-    if (team.second > free) continue;
-    free -= team.second;
-    found.insert(team.first);
-  }
-  return has_errands() ? std::set<WorldId>{} : found;
+  return has_errands() ? std::set<WorldId>{} : ensemble::deal_room(std::move(teams), free);
 }
 
 // Once some team is done, the others have their last tasks.
 bool Machine::had_better_finish(const LocalAttempt& attempt) {
-  const std::optional<double> left = attempt.rate.seconds_left(steps_.last);
-  const MachineHealth& own = health(self_);
-  if (!left || own.draining || is_closing_ ||
-      team_worlds_.size() + lead_.unstarted.size() == teams_.size())
-    return false;
-  const Time cost = health::cost_of_move(stores_.pacer().offered_bytes().value_or(0) / 2);
-  return !ensemble::move_pays(*left, own.slowness ? own.slowness.share_lost() : 0.5, cost);
+  if (is_closing_ || team_worlds_.size() + lead_.unstarted.size() == teams_.size()) return false;
+  return ensemble::stays_to_finish(attempt.rate.seconds_left(steps_.last), health(self_),
+                                   stores_.pacer().offered_bytes().value_or(0));
 }
 
 // A move is a kill right after a save.
