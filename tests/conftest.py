@@ -145,6 +145,12 @@ def mpi(request, stall_meter, monkeypatch):
 
 
 @pytest.fixture
+def preload(mpi, monkeypatch):
+    """preload("name") loads that library of preload/ into every program that the test starts."""
+    return lambda name: _preload(mpi, monkeypatch, name)
+
+
+@pytest.fixture
 def points(mpi, monkeypatch):
     """points.hold("name") returns a Point. The test fails if one is never reached."""
     with tempfile.TemporaryDirectory(prefix="tidelock-points-") as folder:

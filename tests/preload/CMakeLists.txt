@@ -1,4 +1,4 @@
-foreach(source delays.c points.c still_clock.cpp stuck_sync.cpp)
+foreach(source delays.c points.c quiet_host.cpp still_clock.cpp stuck_sync.cpp)
   cmake_path(GET source STEM library)
   add_library(${library} MODULE ${source})
   target_link_libraries(${library} PRIVATE ${CMAKE_DL_LIBS} Threads::Threads)
@@ -6,7 +6,7 @@ foreach(source delays.c points.c still_clock.cpp stuck_sync.cpp)
 endforeach()
 
 # Every program that a test starts loads these, and most have no sanitizer's runtime.
-foreach(library delays points)
+foreach(library delays points quiet_host)
   target_compile_options(${library} PRIVATE -fno-sanitize=all)
   target_link_options(${library} PRIVATE -fno-sanitize=all)
 endforeach()

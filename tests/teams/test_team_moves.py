@@ -3,7 +3,6 @@
 import os
 import signal
 import time
-from pathlib import Path
 
 import pytest
 
@@ -124,31 +123,19 @@ def test_a_job_ends_with_its_saves_on_disk_once_every_host_has_had_sigterm(teams
     assert all(f"team {team}" in listed for team in net.hosts)
 
 
-def await_move_to_free_core(teams, crowded):
-    """No team moves to a core that other work keeps busy."""
-    (free,) = os.sched_getaffinity(0) - {crowded}
-
-    def idle_seconds():
-        line = Path("/proc/stat").read_text().partition(f"cpu{free} ")[2]
-        return int(line.split()[3]) / os.sysconf("SC_CLK_TCK")
-
-    began, idle = time.monotonic(), idle_seconds()
-    while not any(each["team"] == 3 for each in teams.events("team_ended")):
-        time.sleep(0.1)
-        if (waited := time.monotonic() - began) > 30:
-            assert idle_seconds() - idle < 0.85 * waited, "no team moved to the idle machine"
-            pytest.skip("the host has other work on the test's cores")
-
-
 @pytest.mark.cores(2)
 @pytest.mark.whole_cores
-def test_the_last_teams_spread_over_the_machines_of_those_that_are_done(teams):
-    teams.start(f"-n 4 --team-size 1 --machines 2 {NO_SAVES}", teams.program, "offers=1", "works=1")
+def test_the_last_teams_spread_over_the_machines_of_those_that_are_done(teams, preload):
+    free, crowded = sorted(os.sched_getaffinity(0))
+    preload("quiet_host")  # or else other work could fill one machine, or slow the other
+    options = f"-n 4 --team-size 1 --machines 2 {NO_SAVES}"
+    teams.start(options, teams.program, "offers=1", "works=1", env={"IDLE_CORE": str(free)})
     assert [teams.machines(team) for team in range(4)] == [[0], [0], [1], [1]]
+    cores = [os.sched_getaffinity(teams.places(team)[0].pid) for team in range(4)]
+    assert cores == [{free}, {free}, {crowded}, {crowded}]
     teams.await_event("time_spent", machine=0)  # by then it knows which core its ranks use
     for team in (0, 1):
         teams.cue("finish", team)
-    await_move_to_free_core(teams, min(os.sched_getaffinity(teams.places(2)[0].pid)))
     assert_moved(teams, 3, "slow", [0])
     assert teams.await_event("team_ended", team=3)["reason"].endswith("-m1 is crowded")
     teams.finish()
