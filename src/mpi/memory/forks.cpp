@@ -41,6 +41,8 @@ std::byte* room_for(MutableBytes pages) {
   const std::size_t lead = static_cast<std::size_t>(pages.data() - wide) % kHugePage;
   if (lead > 0) munmap(wide, lead);
   munmap(wide + lead + pages.size(), kHugePage - lead);
+  madvise(wide + lead, pages.size(),
+          MADV_NOHUGEPAGE);  // where they are the default, they fill holes
   return wide + lead;
 }
 
