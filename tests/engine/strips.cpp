@@ -14,17 +14,18 @@ namespace {
 
 using Strip = std::vector<double>;
 
-// It ends with its step. It is smooth in space, and leaps in time. With `rough=1` it is the other
-// way round, and with `noise=1` it cannot be compressed at all.
+// It ends with its step. It is smooth in space and time. With `leaps=1` it is so only in space,
+// with `rough=1` only in time, and with `noise=1` it cannot be compressed at all.
 Strip strip_of(int origin, int step) {
   Strip strip(static_cast<std::size_t>(number("words", 4000)));
   const bool is_rough = number("rough", 0) != 0;
   const bool is_noise = number("noise", 0) != 0;
+  const int exponent = number("leaps", 0) != 0 ? step % 100 : 0;
   std::mt19937_64 random(origin * 1000003 + (is_rough ? 0 : step));
   for (double place = 0; double& word : strip) {
     word = is_noise   ? static_cast<double>(random())
            : is_rough ? static_cast<double>(random()) * (1 + step * 1e-6)
-                      : std::ldexp(1000 + origin + step + place++ / 64, step % 100);
+                      : std::ldexp(1000 + origin + step + place++ / 64, exponent);
   }
   strip.back() = step;
   return strip;

@@ -27,12 +27,12 @@ def finish(jobs, tmp_path):
     assert sorted(rank for job in jobs for rank in passed(job.wait())) == everyone(8)
 
 
-@pytest.mark.parametrize("rough", [0, 1])
-def test_a_slow_link_sends_fewer_bytes_and_resets_lose_none(mpi, network, points, tmp_path, rough):
+@pytest.mark.parametrize("kind", ["smooth", "leaps", "rough"])
+def test_a_slow_link_sends_fewer_bytes_and_resets_lose_none(mpi, network, points, tmp_path, kind):
     net = network(2)
     restored = points.watch("operation_restored")
     with thin_link(net, 1, **SLOW):
-        jobs = start(net, mpi, tmp_path, f"rough={rough}")
+        jobs = start(net, mpi, tmp_path, f"{kind}=1")
         restored.wait(count=100)
 
         def is_small():

@@ -56,9 +56,10 @@ CASE(an_unmatched_send_is_cancelled) {
       auto data = pattern(form.bytes, me);
       MPI_Request request;
       const auto post = [&] {
-        // A long receive would be matched between calls.
-        const int bytes = receiver == kHasPosted ? std::min(form.bytes, 100'000) : form.bytes;
-        CHECK_MPI(MPI_Irecv(data.data(), bytes, MPI_BYTE, 0, 0, world, &request));
+        CHECK_MPI(MPI_Irecv(data.data(), form.bytes, MPI_BYTE, 0, 0, world, &request));
+        // After an error, a long receive too is matched only in calls.
+        if (receiver == kHasPosted)
+          CHECK_CLASS(MPI_Send(nullptr, 0, MPI_BYTE, ranks, 0, world), MPI_ERR_RANK);
       };
       if (receiver == kHasPosted) alone(1, post);
       alone(0, [&] {
@@ -81,6 +82,29 @@ CASE(an_unmatched_send_is_cancelled) {
         CHECK(data == pattern(form.bytes, me));
       });
     }
+  }
+}
+
+// Between machines the receive is matched between calls, before or after the cancellation.
+CASE(a_long_send_is_cancelled_or_delivered_whole) {
+  for (const int microseconds : {0, 100, 500, 1000, 2000, 20000}) {
+    auto data = pattern(kLarge, me);
+    MPI_Request request;
+    int is_cancelled = 0;
+    alone(1, [&] { CHECK_MPI(MPI_Irecv(data.data(), kLarge, MPI_BYTE, 0, 0, world, &request)); });
+    alone(0, [&] {
+      CHECK_MPI(MPI_Isend(data.data(), kLarge, MPI_BYTE, 1, 0, world, &request));
+      usleep(microseconds);
+      is_cancelled = cancel(request) ? 1 : 0;
+      std::ranges::fill(data, 0);
+    });
+    CHECK_MPI(MPI_Bcast(&is_cancelled, 1, MPI_INT, 0, world));
+    if (me == 1) {
+      if (is_cancelled != 0) CHECK(cancel(request));
+      CHECK_MPI(MPI_Wait(&request, MPI_STATUS_IGNORE));
+      CHECK(data == pattern(kLarge, is_cancelled != 0 ? me : 0));
+    }
+    barrier();
   }
 }
 

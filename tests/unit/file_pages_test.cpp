@@ -4,14 +4,25 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/utsname.h>
 
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 
 #include "base/memory_limits.hpp"
 
 namespace tidelock::engine {
 namespace {
+
+bool is_kernel_older_than(int major, int minor) {
+  utsname system{};
+  uname(&system);
+  std::pair<int, int> own;
+  char dot = 0;
+  std::istringstream(system.release) >> own.first >> dot >> own.second;
+  return own < std::pair(major, minor);
+}
 
 // Its pages take turns at being private, shared, and part of this program's file.
 class FilePagesTest : public testing::Test {
@@ -63,11 +74,13 @@ TEST_F(FilePagesTest, QuestionsAgreeWithTheText) {
   }
 }
 
-TEST_F(FilePagesTest, OtherMappingsCostNothing) {
-  if (!open_mappings("/proc/self").maps) GTEST_SKIP() << "this needs Linux 6.11";
+// Before Linux 6.11 only the whole text can be read.
+TEST_F(FilePagesTest, OtherMappingsCostNothingWhereTheKernelAnswersQuestions) {
+  const bool answers = static_cast<bool>(open_mappings("/proc/self").maps);
+  EXPECT_TRUE(answers || is_kernel_older_than(6, 11));
   FilePages found;
   EXPECT_TRUE(found.survey("/proc/self", pages(4, 5)));
-  EXPECT_EQ(found.shared_among(pages(0, kPages)).size(), 1);
+  EXPECT_EQ(found.shared_among(pages(0, kPages)).size(), answers ? 1 : kPages / 3);
 }
 
 }  // namespace

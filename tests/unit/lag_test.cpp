@@ -32,6 +32,8 @@ int periods_to_name(const std::vector<Evidence>& in_turn) {
 TEST(Lag, NamesAMachineAtHalfSpeedOnceThatHasCostAsMuchAsAMove) {
   Evidence evidence = with_other_work(500);
   EXPECT_EQ(periods_to_name({evidence}), 12);
+  evidence.bytes_to_move = 1'000'000'000;
+  EXPECT_EQ(periods_to_name({evidence}), 28);
   evidence.bytes_to_move = 8'000'000'000;
   EXPECT_EQ(periods_to_name({evidence}), 448);
   for (const auto cause : {&Vitals::quota, &Vitals::stops}) {
