@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <random>
+#include <thread>
 
 #include "messaging/cues.hpp"
 
@@ -99,6 +100,22 @@ CASE(calls_of_other_kinds_come_between) {
     CHECK(flag == 1 && in == pattern(bytes, last + round));
   }
   CHECK_MPI(MPI_Win_free(&window));
+}
+
+// Any thread may ask that at any level. Its call can be the first to find the deputy's work done.
+CASE(another_thread_asks_whether_mpi_runs) {
+  const std::jthread asker([](const std::stop_token& stop) {
+    for (int flag = 0; !stop.stop_requested(); usleep(20)) CHECK_MPI(MPI_Initialized(&flag));
+  });
+  constexpr int kBytes = kLong / 32;
+  for (int round = 0; round < 20; ++round) {
+    std::vector<std::uint8_t> data = pattern(kBytes, me + round);
+    MPI_Request request;
+    CHECK_MPI(MPI_Ibcast(data.data(), kBytes, MPI_BYTE, 0, world, &request));
+    usleep(round * 1000);
+    finish(request);
+    CHECK(data == pattern(kBytes, round));
+  }
 }
 
 CASE(a_child_is_forked_meanwhile) {

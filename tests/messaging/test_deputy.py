@@ -16,6 +16,11 @@ def test_transfers_go_on_between_calls(mpi, tmp_path, threads):
     assert passed(result) == everyone(3)
 
 
+def test_calls_of_another_thread(mpi):
+    case = ["another_thread_asks_whether_mpi_runs", "threads=serialized"]
+    assert passed(mpi.run(PROGRAM, *case, ranks=2, machines=2)) == everyone(2)
+
+
 @pytest.mark.parametrize("held", [0, 1], ids=["sender", "receiver"])
 @pytest.mark.parametrize("fault", ["own_death", "peers_machine", "revocation", "pause"])
 def test_a_fault_in_mid_stream(mpi, points, tmp_path, fault, held):

@@ -138,7 +138,8 @@ void enable_threads();
 class Entry {
  public:
   Entry() {
-    if (depth++ == 0 && are_counted.load(std::memory_order_relaxed)) enter();
+    // Another thread's MPI_Initialized may have ended the count, after the deputy's last work.
+    if (depth++ == 0 && are_counted.load(std::memory_order_acquire)) enter();
   }
   ~Entry() {
     if (depth == 1 && is_counted) leave();

@@ -68,9 +68,9 @@ void Entry::enter() {
 }
 
 void Entry::count_calls() {
-  if (threaded || is_counted || depth == 0) return;
-  enter();
-  are_counted = true;
+  if (threaded || depth == 0) return;
+  if (!is_counted) enter();
+  are_counted = true;  // also if the count ended while this call was entering
 }
 
 void await_safe_point() { awaits_safe_point = true; }
@@ -83,7 +83,9 @@ void Entry::leave() {
     awaits_safe_point = false;
   }
   is_counted = false;
-  if (--calls_under_way == 0 && !deputy::take_over() && !threaded) are_counted = false;
+  // Once the count has ended, another thread may be in a call that it leaves out.
+  if (--calls_under_way == 0 && are_counted && !deputy::take_over() && !threaded)
+    are_counted = false;
   library.unlock();
 }
 
