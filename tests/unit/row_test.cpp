@@ -1,7 +1,5 @@
 // A server that joins operations into rows ends as one that applies each alone: with the same
-// bytes, answers and reports, through faults and deaths. Stories have no silences, since a row may
-// wait less: the server recalls only so many writes of other origins, and a row is judged before
-// its own have driven those out.
+// stores, answers and reports, through faults, deaths and waits.
 #include <gtest/gtest.h>
 
 #include <map>
@@ -24,13 +22,14 @@ struct Subject final : Server::Host {
         : Memory(nullptr), subject(its_subject), start(its_start) {}
 
     bool takes_rows() const override { return subject.takes_rows; }
+    bool may_have_aliases() override { return subject.period < kBytes; }
     Result read(std::span<const tidelock::Run> runs, std::byte* packed) override {
       return each_byte(runs, subject.unreadable, [&](std::byte& at) { *packed++ = at; }).result;
     }
     Moved write(std::span<const tidelock::Run> runs, const std::byte* packed) override {
       return each_byte(runs, subject.unwritable, [&](std::byte& at) {
         at = *packed++;
-        ++subject.stores;
+        subject.stores.emplace_back(&at - subject.bytes.data(), at);
       });
     }
     Moved each_byte(std::span<const tidelock::Run> runs, const Stretch& bad, const auto& visit) {
@@ -39,7 +38,9 @@ struct Subject final : Server::Host {
       for_each_block(runs, [&](const Stretch& block) {
         for (std::int64_t at = start + block.begin; at < start + block.end; ++at) {
           if (bad.meets({at, at + 1})) moved.result = Result::kFault;
-          if (moved.result == Result::kDone) visit(subject.bytes.at(at)), ++moved.before_fault;
+          if (moved.result != Result::kDone) return;
+          visit(subject.bytes.at(at % subject.period));
+          ++moved.before_fault;
         }
       });
       return moved;
@@ -88,10 +89,11 @@ struct Subject final : Server::Host {
   const bool takes_rows;
   Stretch unreadable;
   Stretch unwritable;
+  std::int64_t period = kBytes;  // offsets so far apart are one byte
   std::vector<std::byte> bytes = std::vector<std::byte>(kBytes);
   std::map<std::pair<Rank, wire::Kind>, std::vector<std::vector<std::byte>>> replies;
   std::int64_t copies = 0;
-  std::int64_t stores = 0;
+  std::vector<std::pair<std::ptrdiff_t, std::byte>> stores;  // in order
   std::uint64_t delivery = 0;
   Time now{};
   std::optional<Time> echo_of_first;  // while that origin is silent
@@ -106,28 +108,42 @@ std::byte* post(Buffer& records, Rank origin, const Body& body, std::size_t tail
       wire::start_record(records.extend(wire::record_bytes(header.body_bytes)), header), body);
 }
 
-// Gives both servers the same random story.
+// Gives both servers the same random story. In one with waits, rank 1 falls silent at times, and
+// the first records may queue behind an exclusive lock. Two rules leave the servers no choice then:
+// - It has no more operations than a server remembers. A forgotten write counts as a conflict, and
+//   a row is judged before its own writes have driven others out.
+// - The silent rank uses one window. Its epochs on two may resume in either order, and a row that
+//   meets a fault before a wait can swap them.
 class Story {
  public:
-  explicit Story(unsigned seed) : random_(seed), windows_(1 + below(2)) {
-    const std::int64_t bad = below(2 * kBytes);  // so half of the stories have no fault
+  Story(unsigned seed, bool has_waits)
+      : random_(seed), windows_(1 + below(2)), has_waits_(has_waits) {
+    const std::int64_t bad = any_offset() + below(2) * 2 * kBytes;  // half have no fault
+    const std::int64_t length = has_waits ? 20 : 100;
     both([&](Subject& each) {
-      each.unwritable = {bad, bad + 100};
-      each.unreadable = {bad + 50, bad + 100};
+      each.unwritable = {bad, bad + length};
+      each.unreadable = {bad + length / 2, bad + length};
       for (ContextId window = 1; window <= windows_; ++window)
         each.expose(window, window == 1 ? 0 : kShift);
     });
+    if (has_waits && below(2) == 0)
+      post(records_, kBlocker, wire::Lock{1, 1, 0, 0, wire::Mode::kExclusive, 0, 1});
     for (Rank origin = 1; origin <= kOrigins; ++origin) lock(origin, 0);
   }
 
   void tell() {
     for (int frame = 0; frame < 12; ++frame) {
-      for (std::int64_t rows = 1 + below(4); rows > 0; --rows) add_row(1 + below(kOrigins));
+      for (std::int64_t rows = 1 + below(has_waits_ ? 2 : 4); rows > 0; --rows)
+        add_row(1 + below(kOrigins));
       both([&](Subject& each) { each.deliver(records_.view()); });
       records_.clear();
+      if (frame == 1) lose(kBlocker);
       if (frame == 5) lose(kOrigins);
-      ASSERT_EQ(joined.bytes, single.bytes) << "frame " << frame;
+      if (frame == 6) store_plainly(any_offset() % kBytes);
+      if (has_waits_ && below(2) == 0) silence(!joined.echo_of_first);
+      ASSERT_EQ(joined.stores.size(), single.stores.size()) << "frame " << frame;
     }
+    if (below(2) == 0) silence(false);
     for (Rank origin = 1; origin < kOrigins; ++origin) lose(origin);
     for (ContextId window = 1; window <= windows_; ++window)
       post(records_, 9,
@@ -140,8 +156,11 @@ class Story {
 
  private:
   static constexpr Rank kOrigins = 3;
+  static constexpr Rank kBlocker = 4;
 
   std::int64_t below(std::int64_t end) { return static_cast<std::int64_t>(random_() % end); }
+  // Few operations meet only if they are close. These do so through either window.
+  std::int64_t any_offset() { return has_waits_ ? kShift + below(200) : below(kBytes + 20); }
   void both(const auto& act) { act(joined), act(single); }
 
   // Every origin has the same ids for its epochs, which are those of the windows.
@@ -152,20 +171,38 @@ class Story {
   void lose(Rank origin) {
     both([&](Subject& each) { each.server.origin_lost(origin, Cause::kFailed), each.settle(); });
   }
+  // Only a digest can tell that this has made a report untrue.
+  void store_plainly(std::int64_t offset) {
+    both([&](Subject& each) { each.bytes.at(offset) ^= std::byte{1}; });
+  }
+  void silence(bool begins) {
+    both([&](Subject& each) {
+      each.echo_of_first = begins ? std::optional(each.now) : std::nullopt;
+      each.settle();
+    });
+  }
+
+  std::int64_t next_length() {
+    if (!has_waits_) return below(3) == 0 ? below(300) : below(10);
+    const std::int64_t length = std::min(below(8), operations_left_);
+    operations_left_ -= length;
+    return length;
+  }
 
   void add_row(Rank origin) {
     constexpr std::array kActions{Action::kPut,           Action::kPut,
                                   Action::kGet,           Action::kAccumulate,
                                   Action::kGetAccumulate, Action::kCompareSwap};
     constexpr std::array kOperators{Operator::kSum, Operator::kReplace, Operator::kNoOp};
-    wire::Operation operation{1 + below(windows_) + wire::EpochId{0}, 1, kActions[below(6)],
-                              Element::kUint32, Operator::kSum};
-    for (std::int64_t left = below(3) == 0 ? below(300) : below(10); left > 0; --left) {
+    const wire::EpochId window = has_waits_ && origin == 1 ? window_of_first_ : 1 + below(windows_);
+    const std::int64_t shift = has_waits_ && window == 2 ? kShift : 0;
+    wire::Operation operation{window, 1, kActions[below(6)], Element::kUint32, Operator::kSum};
+    for (std::int64_t left = next_length(); left > 0; --left) {
       if (below(10) == 0)
         operation.op = kOperators[below(operation.action == Action::kAccumulate ? 2 : 3)];
       operation.continued = below(50) == 0;
       const bool compares = operation.action == Action::kCompareSwap;
-      const tidelock::Run run{below(kBytes + 20), 4 * (1 + below(3)), below(8) == 0 ? 3 : 1, 40};
+      const tidelock::Run run{any_offset() - shift, 4 * (1 + below(3)), below(8) == 0 ? 3 : 1, 40};
       const bool is_bare =
           operation.action == Action::kGet ||
           (operation.action == Action::kGetAccumulate && operation.op == Operator::kNoOp);
@@ -181,24 +218,45 @@ class Story {
 
   std::mt19937 random_;
   const ContextId windows_;
+  const bool has_waits_;
+  const wire::EpochId window_of_first_ = 1 + below(windows_);
+  std::int64_t operations_left_ = SharedWrites::kRemembered;
   Buffer records_;
   wire::Ticket ticket_ = 0;
 };
 
-TEST(Rows, EndAsSingleOperationsDo) {
+void compare_stories(unsigned count, bool have_waits) {
   std::int64_t joined_copies = 0;
   std::int64_t single_copies = 0;
-  for (unsigned seed = 0; seed < 300; ++seed) {
+  for (unsigned seed = 0; seed < count; ++seed) {
     SCOPED_TRACE(seed);
-    Story story(seed);
+    Story story(seed, have_waits);
     ASSERT_NO_FATAL_FAILURE(story.tell());
-    ASSERT_EQ(story.joined.stores, story.single.stores);
+    ASSERT_TRUE(story.joined.stores == story.single.stores);
     ASSERT_TRUE(story.joined.replies == story.single.replies);
-    ASSERT_TRUE(story.joined.replies.contains({9, wire::Kind::kReport}));
+    ASSERT_TRUE(have_waits || story.joined.replies.contains({9, wire::Kind::kReport}));
     joined_copies += story.joined.copies;
     single_copies += story.single.copies;
   }
   EXPECT_LT(joined_copies, single_copies * 9 / 10);
+}
+
+TEST(Rows, EndAsSingleOperationsDo) { compare_stories(300, false); }
+TEST(Rows, WaitAsSingleOperationsDo) { compare_stories(3000, true); }
+
+TEST(Rows, LoseNoUpdateWhereTwoOffsetsAreOneByte) {
+  Subject subject(true);
+  subject.period = 64;
+  subject.expose(1, 0);
+  Buffer records;
+  post(records, 1, wire::Lock{.epoch = 1, .window = 1, .far = 1, .waives_question = 1});
+  const wire::Operation add{1, 1, Action::kAccumulate, Element::kUint32, Operator::kSum};
+  for (const std::int64_t offset : {0, 64, 128}) {
+    const tidelock::Run run{offset, 4};
+    wire::put(wire::put(post(records, 1, add, sizeof run + 4), run), std::uint32_t{1});
+  }
+  subject.deliver(records.view());
+  EXPECT_EQ(subject.bytes[0], std::byte{3});
 }
 
 // Rank 1 falls silent, and rank 2 then writes a word, through the same window or another. Rank 1
