@@ -93,3 +93,9 @@ These are from profiles of the first pod's slowest machine, in units of the time
 - **The tick is diffuse too.** On one host, looking at each rank in `/proc` was a fifth of it, and following the attempts a tenth. Looking less often would delay the news of a freeze, for 1% of a step.
 - **A series waits for memory.** Huge pages made it a quarter faster on one host, which would be 2% of a step. That needs an allocator of its own, and was not built.
 - **An epoch's tail is a step of the slowest machine,** [as before](rounds.md#what-stands-in-the-way). It was 170 ms at 1,000 steps a second.
+
+## What it costs elsewhere
+
+This and [late unlocks](late-unlocks.md) ran in turn with the code before them, on a host of 32 cores. In five turns the medians' ratios were 0.98 for the halo, 0.97 for the ensemble, 1.07 for `lock-put`, 1.03 for `bulk-puts`, and 0.86 for the ensemble with four ranks to a core.
+The example then kept two sets of strips even where it unlocks at once. With one set, ten more turns gave 0.95 for the halo, and 1.01 and 0.99 for the two ensembles. Runs of one row differed by a third, so we cannot say that the second set was the cause, nor would a cost of 2% show.
+In twelve profiles of the halo and the ensemble on loopback, no link coded anything. Random data on a slow link costs eight loads and up to 32 comparisons of samples for each operation, which was not timed.
