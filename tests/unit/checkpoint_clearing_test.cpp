@@ -86,6 +86,31 @@ TEST(CheckpointClearing, ASaveFollowsTheLossOfAnyOtherMachine) {
   }
 }
 
+// The machine may have an old copy, a booking or the list.
+TEST(CheckpointClearing, SavesGoOnWhileOneMachineAfterAnotherIsSetAside) {
+  for (int seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    CrampedStory story(seed, seed % 2);
+    story.writes_off_failures = true;
+    for (int step = 2; step < 6; ++step) {
+      const MachineId absent = 2 + story.below(kMachines - 2);
+      const auto offer_for_a_while = [&] {
+        story.offer(step);
+        story.run(static_cast<int>(story.below(150)));
+      };
+      for (const bool is_silent : {true, false}) {
+        offer_for_a_while();
+        story.silence(absent, is_silent);
+        offer_for_a_while();
+        story.change_seat(absent);
+      }
+      ASSERT_LT(story.offer_until_it_goes_on(step), 1000);
+      ASSERT_EQ(story.finish(story.save(step)), Outcome::kDone);
+      ASSERT_EQ(story.settled_step(), step);
+    }
+  }
+}
+
 // Twelve groups, each on its machine, and room in the job for only three or four saves at once.
 TEST(CheckpointClearing, SavesThatAreAllDueAtOnceNeitherWaitNorFailNorWasteBytes) {
   constexpr std::int64_t kSize = 32 * kPieceBytes;
