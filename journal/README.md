@@ -100,6 +100,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [state](state.md) | Saving arrays in place: labels, which offers meet, the interval, turns, and the end by `SIGTERM` |
 | [last-saves](last-saves.md) | Several saves of a name, members' saves on disk, and `SIGTERM` where each host has its own launcher |
 | [short-of-memory](short-of-memory.md) | Saving where a machine cannot hold a second set of copies |
+| [small-machines](small-machines.md) | One team on each machine of 4 GiB: room for ranks, booking and clearing, and the storm |
 | [copies-beside-epochs](copies-beside-epochs.md) | Keeping copies out of the way of epochs, and of restores |
 | [coded-copies](coded-copies.md) | Keeping copies compressed, and a restore that is the repair |
 | [smaller-saves](smaller-saves.md) | Compressing the copies that cross machines |
@@ -919,6 +920,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | Subject | Patch | What it has | Entry |
 |---|---|---|---|
 | Checkpoints | [links-for-copies](paths/links-for-copies.patch) | A second bank of links for the bytes of copies | [copies-beside-epochs](copies-beside-epochs.md) |
+| | [lent-pages](paths/lent-pages.patch) | Spare blocks that the kernel may take back | [small-machines](small-machines.md) |
 | Membership | [full-before-complaint](paths/full-before-complaint.patch) | A free grade only for a machine that was full before the complaint | [deaf_sender](bugs/deaf_sender.md) |
 | Within a machine | [local-bounds](paths/local-bounds.patch) | The programs that timed bare copies | [gate-steps](gate-steps.md) |
 | | [stepped-writes](paths/stepped-writes.patch) | Writes in steps | [single-stores](single-stores.md) |

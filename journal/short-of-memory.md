@@ -33,6 +33,8 @@ With memory to spare, peaks are as before: 5.06 for noise, and 3.1 to 3.7 for oc
 
 ## What stands in the way
 
+[A later entry](small-machines.md) ran this on real machines, where the room for ranks proved too small, and took the waits out of offered saves.
+
 - A job that is one group needs five times its state in all, and two teams need four.
 - The rule that leaves room for ranks has only a unit test. `ulimit -d` does not count the ranks against their engine, so no run has met it.
 - Ranks wait for both copies, though they could go on once the first is whole. The save could then not start again if that holder were lost.
