@@ -114,6 +114,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [ensemble-recovery](ensemble-recovery.md) | The ensemble's first design for recovery |
 | [storm-on-teams](storm-on-teams.md) | Goodput on teams at a loss every 60, 15 and 8 s, beside the old design, and one real pod |
 | [dense-storm](dense-storm.md) | The dense job on teams at full size: two storms, two calm runs, and where their time went |
+| [full-saves](full-saves.md) | Saving 9 GB a machine: what it costs, fresh pages, and no save before a task's end |
+| [full-storm](full-storm.md) | 4,096 ranks of 256 MiB on real machines, while one is lost every minute |
 | [moving-teams](moving-teams.md) | Moving teams off a machine that is not sick, but sets their pace |
 | [restart-phases](restart-phases.md) | Where the restart of a pod goes on real machines, and why fuller views did not shorten it |
 | [spreading-teams](spreading-teams.md) | Giving half of a crowded machine's teams to an empty one, during a run and at its end |
@@ -921,6 +923,9 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 |---|---|---|---|
 | Checkpoints | [links-for-copies](paths/links-for-copies.patch) | A second bank of links for the bytes of copies | [copies-beside-epochs](copies-beside-epochs.md) |
 | | [lent-pages](paths/lent-pages.patch) | Spare blocks that the kernel may take back | [small-machines](small-machines.md) |
+| | [scattered-partners](paths/scattered-partners.patch) | Four partners for a machine's second copies | [full-saves](full-saves.md) |
+| | [wider-throttle](paths/wider-throttle.patch) | At least 2 MiB of copies under way | [full-saves](full-saves.md) |
+| | [rotating-listener](paths/rotating-listener.patch) | The listener's work goes round the cores | [full-saves](full-saves.md) |
 | Membership | [full-before-complaint](paths/full-before-complaint.patch) | A free grade only for a machine that was full before the complaint | [deaf_sender](bugs/deaf_sender.md) |
 | Within a machine | [local-bounds](paths/local-bounds.patch) | The programs that timed bare copies | [gate-steps](gate-steps.md) |
 | | [stepped-writes](paths/stepped-writes.patch) | Writes in steps | [single-stores](single-stores.md) |
