@@ -56,6 +56,8 @@ int main(int argc, char** argv) {
     }
     for (const double until = MPI_Wtime() + compute_s; MPI_Wtime() < until;) {
     }
+    for (char& each : data)
+      each = static_cast<char>(5 * each + 1);  // a link compresses repeats too
     MPI_Win_lock(MPI_LOCK_SHARED, target, 0, win);
     MPI_Put(data.data(), bytes, MPI_BYTE, target, 0, bytes, MPI_BYTE, win);
     MPI_Win_unlock(target, win);
