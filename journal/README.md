@@ -125,6 +125,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [deciding-a-drop](deciding-a-drop.md) | Deciding a drop before the folder is touched |
 | [making-a-list-again](making-a-list-again.md) | Making a lost list again |
 | [proving-a-shared-folder](proving-a-shared-folder.md) | Proving that every host sees the present folder |
+| [overlapping-silences](overlapping-silences.md) | What the rule of early expulsion costs at random, setting several machines aside, and the survivor that was aside |
 | [silent-list-keepers](silent-list-keepers.md) | Setting a silent machine aside, and why lists did not become shards |
 | [recorders](recorders.md) | Recorders: what outlasts a checkpoint's list |
 
@@ -927,6 +928,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | | [wider-throttle](paths/wider-throttle.patch) | At least 2 MiB of copies under way | [full-saves](full-saves.md) |
 | | [rotating-listener](paths/rotating-listener.patch) | The listener's work goes round the cores | [full-saves](full-saves.md) |
 | Membership | [full-before-complaint](paths/full-before-complaint.patch) | A free grade only for a machine that was full before the complaint | [deaf_sender](bugs/deaf_sender.md) |
+| | [expel-unless-last-copy](paths/expel-unless-last-copy.patch) | Early expulsion of two machines, unless a last copy would go | [overlapping-silences](overlapping-silences.md) |
 | Within a machine | [local-bounds](paths/local-bounds.patch) | The programs that timed bare copies | [gate-steps](gate-steps.md) |
 | | [stepped-writes](paths/stepped-writes.patch) | Writes in steps | [single-stores](single-stores.md) |
 | | [regain-gate](paths/regain-gate.patch) | A thread waits for another thread to finish its sync | [wide-sweep](wide-sweep.md) |

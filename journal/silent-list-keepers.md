@@ -60,7 +60,7 @@ It must restore in the first, and must not in the second. Today's wait for every
 | Write a word on the lifelines, ahead of their close | The machine could go on, without its lists. It needs a way to set oneself aside, and links' closes can overtake the word |
 | **Let connections to it end with a reset** | Chosen, as for an expulsion. In the second run it sees no crash, and is cut off |
 
-The price is that run's job, which used to go on, and so a released promise: that all who have not crashed may decide. It cannot hold with the old lists, as the two runs show. The word on the lifelines would keep it without them, and is the next thing to build.
+The price is that run's job, which used to go on, and so a released promise: that all who have not crashed may decide. It cannot hold with the old lists, as the two runs show. The word on the lifelines keeps it without them, and [was built later](overlapping-silences.md#a-silent-machine-that-outlives-the-others).
 At first any call made a job ask for absences, even the look-up that opening a mirrored window makes. A test of windows with no checkpoint then met this price by chance. Now only a save, a restore or a copy does.
  Resetting the connections at once would have been simpler, but then the silent machine's own crash could not be proved.
 At first I forgot the dials that are made during the absence, which a frozen machine's kernel accepts. The simulator gave stale restores in 7 of 320 seeds, so the second run is no mere argument.

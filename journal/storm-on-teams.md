@@ -41,7 +41,7 @@ Four earlier runs gave 92 to 93%, and are left out of the table. Up to a third o
 - **A silence is the largest part, and nearly all of it is the rule.** A machine is expelled 4.6 s after it falls silent: 4 s, and 0.6 s by which its last stamp may be older. Its teams have restored 0.1 s later, and 0.2 s after a crash.
 - **Computing again is near its floor.** The interval is at its least, 2 s, so a struck team loses about 1.3 s.
 - **Two silences at once are waited out,** for the 30 s of `--expel-after`. Further silences then come during that wait, and are waited out too. In the last two runs that befell 7 of 19 and 16 of 39 silences, and struck teams stood still for up to 84 s. This is what stands in the way at random.
-  The rule keeps two holders of one save from being expelled early together. The next step is to expel several machines early if no save or window would lose its last copy by that. It changes a documented rule, and was not tried.
+  The rule keeps two holders of one save from being expelled early together. The next step is to expel several machines early if no save or window would lose its last copy by that. It changes a documented rule. [A later entry](overlapping-silences.md) tries it.
 - **A crash during a silence can take a save's other copy.** So can a second silence. The runs with 88.4, 87.8 and 64.5% lost 2, 2 and 19 checkpoints, and their members began again. No other run lost any.
 
 ### What a loss costs a team that it does not strike
