@@ -278,6 +278,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [testers-of-the-fifth-landing](checks/testers-of-the-fifth-landing.md) | Testers of the fifth landing |
 | [changed-tests-of-the-teams-round](checks/changed-tests-of-the-teams-round.md) | A second reader's verdict on each test that changed after `4e57cece` |
 | [tight-saves-and-late-holders](checks/tight-saves-and-late-holders.md) | A second reader on absences, late holders and the clearing of room: one write that was taken back, and its fix |
+| [new-data-paths](checks/new-data-paths.md) | Rows, the deputy, series and `MPI_Alloc_mem` under a second person's use, and the one story in 8,000 |
 | [chance-drains-and-growth](checks/chance-drains-and-growth.md) | Two tests that failed in CI by chance, and what the suite shows on an overloaded host |
 | [changed-tests-of-folders-and-the-example](checks/changed-tests-of-folders-and-the-example.md) | A second reader's verdict on each test that changed after `1e9a6021` |
 

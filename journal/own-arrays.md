@@ -48,10 +48,10 @@ Rows replace the engine's timing of copies, which guessed from gaps of 2 µs tha
 
 That series had 23 rows of `make bench`. The greatest losses of a median were just under 10% for `create-local-halo` (334 to 487, then 340 to 352), 9% for `local-halo` (828 to 1,009, then 804 to 899), and 7% for `queue-atomic` and `reads` at 16/4. All four lie within the spread of their runs. `local-put-flush-8` lost 5%, outside it. The other rows were not run. The only change in the way of `local-halo` is the loop for blocks of 16 bytes, and 25 busy pairs of runs gave medians of 1,177 with it and 1,204 without.
 
-**Tests.** `tests/unit/row_test.cpp` gives the same random records to a server with rows and one without, with faults, deaths and overlapping windows. Bytes, counts of stores, answers and reports were equal for 10,000 seeds. `tests/create/rows.cpp` stops the owner, kills the origin and protects a page. The simulator's operations have two runs, so it makes no rows.
+**Tests.** `tests/unit/row_test.cpp` gives the same random records to a server with rows and one without, with faults, deaths, silences and overlapping windows. Stores, answers and reports must be equal. `tests/create/rows.cpp` stops the owner, kills the origin and protects a page. The simulator's operations have two runs, so it makes no rows.
 
 **A wrong guess.** We expected the two servers to agree during silences too, and 0.5% of such stories differed. The server recalls only so many writes of other origins, and treats what it has forgotten as a conflict. Single puts drive those out with their own entries, and then wait. A row is judged first, and exactly.
-With no limit on that memory and on the slices, one story in 8,000 still differed, in what a silent origin's gets returned. It had a fault and two overlapping windows. We guess that its two waiting epochs changed places, which MPI allows. So silences have a test of their own.
+With no limit on that memory and on the slices, one story in 8,000 still differed: the silent origin's two waiting epochs had changed places, which MPI allows. [The check](checks/new-data-paths.md#rows) has the cause, and how stories with silences came back.
 
 ## `MPI_Win_create`
 
