@@ -33,6 +33,11 @@ class Keeper {
     if (rivals > 1) claim();
     while (!is_over()) {
       advance();
+      if (number("only_offers", 0) != 0) {
+        keep("offer");
+        sleep_for(number("pace", 0));
+        continue;
+      }
       keep(all_choose(4) ? "offer" : "state_save");
       if (has_file("restless") && rank_ == 0) raise(SIGKILL);
       if (all_choose(4)) restore();

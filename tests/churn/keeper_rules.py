@@ -16,6 +16,7 @@ CLAIMED = "another team's save of a claimed name is refused"
 FORGOTTEN = "a done member's saves are dropped"
 RETIRED = "a drained machine retires"
 ROOM = "a save finds memory while three machines have some"
+OFFERED = "a restore is no older than an offer that was reported as saved"
 ERRORS = "only a keeper that was struck gets an error"
 
 
@@ -149,6 +150,16 @@ def check_memory(run):
         run.verdict.count("confirmed saves of ranks on a machine short of memory", during)
 
 
+def check_offers(run):
+    """Where no name is dropped, steps only rise."""
+    saves = grouped(run.by["save_event"], "job", "name")
+    for call in run.by["restore"]:
+        if "only_offers" in run.shapes[call.job].command:
+            safe = [e.step for e in saves[call.job, f"own/{call.team}"] if e.end < call.start]
+            if safe:
+                run.verdict.check("names", OFFERED, call.step >= max(safe), call, max(safe))
+
+
 def judge(records):
     for end in (each for each in records if each.what == "end" and hasattr(each, "status")):
         end.statuses, end.due = [end.status], {"finalize": [0], "sigterm": [75]}.get(end.how)
@@ -156,6 +167,7 @@ def judge(records):
     check_names(run)
     check_calls(run)
     check_memory(run)
+    check_offers(run)
     for end in run.by["end"]:
         run.verdict.check("names", "the status is right", end.due in (None, end.statuses), end)
     run.check_bounds()

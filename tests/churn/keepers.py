@@ -27,8 +27,11 @@ class Squall(Storm):
     def holders(self, name):
         return self.random.sample(sorted(self.job.members().values()), 3)
 
-    def starve(self, hosts, seconds):
-        """Leaves their engines less than the 32 MiB that copies never take."""
+    def starve(self, hosts, seconds, until=()):
+        """Leaves their engines less than the 32 MiB that copies never take.
+
+        It goes on early at a record of the kinds `until`, and returns that.
+        """
 
         def limit(pid, spare):
             with contextlib.suppress(OSError, TypeError):  # it has been struck
@@ -41,10 +44,12 @@ class Squall(Storm):
         for _ in range(10):  # since an engine that is short gives back the blocks that it had kept
             for pid in pids:
                 limit(pid, 20)
-            self.await_record((), 0.4)
+            if found := self.await_record(until, 0.4):
+                break
         for pid in pids:
             self.later(seconds, lambda pid=pid: limit(pid, 0))
         self.job.note("scarcity", start, hosts=hosts, seconds=seconds)
+        return found
 
     def strike_round(self):
         self.round += 1

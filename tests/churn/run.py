@@ -8,7 +8,18 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from churn import ensemble, keeper_rules, keepers, model, rules, surge, taker_rules, takers
+from churn import (
+    ensemble,
+    keeper_rules,
+    keepers,
+    meetings,
+    model,
+    overlaps,
+    rules,
+    surge,
+    taker_rules,
+    takers,
+)
 from churn.job import read_all
 from churn.verdict import Verdict
 from harness.launcher import Launcher
@@ -25,6 +36,11 @@ LOADS = {
     "large-keepers": (keepers.run_large, keeper_rules.judge),
     "members": (keepers.run_members, keeper_rules.judge),
     "surge": (surge.run, surge.judge),
+    "stutters": (overlaps.run_stutters, taker_rules.judge),
+    "stutters-on-hosts": (overlaps.run_stutters_on_hosts, taker_rules.judge),
+    "halves": (overlaps.run_halves, taker_rules.judge),
+    "hushed-keepers": (overlaps.run_hushed_keepers, keeper_rules.judge),
+    "tight-keepers": (overlaps.run_tight_keepers, keeper_rules.judge),
 }
 
 
@@ -34,7 +50,8 @@ def attempt(name, seed, keep):
     try:
         with Launcher() as launcher:
             run(launcher, folder, seed)
-        verdict, failure = judge(read_all(folder)), ""
+        verdict, failure = judge(records := read_all(folder)), ""
+        meetings.count(verdict, records)
     except Exception:  # the other seeds go on
         verdict, failure = Verdict(), traceback.format_exc()
         (folder / "failure").write_text(failure)

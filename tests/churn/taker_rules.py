@@ -12,7 +12,8 @@ WINDOW_CALLS = ("open", "draw", "grant", "read", "flush", "unlock", "take", "don
 
 
 def count_losses(faults):
-    return sum(each.kind not in (*RANK_FAULTS, "drain", "resets") for each in faults)
+    lasting = (each for each in faults if not 0 < each.seconds <= HARMLESS_SECONDS)
+    return sum(each.kind not in (*RANK_FAULTS, "drain", "resets") for each in lasting)
 
 
 class Run:
@@ -85,7 +86,8 @@ class Run:
             if not self.is_in_ending(lost) and not self.is_over(lost):
                 check("only a machine that was struck for over 2 s is lost", struck, lost)
         for end in self.by["team_ended"]:
-            if end.cause != "done" and not self.is_in_ending(end):
+            is_move = end.reason.endswith("is crowded")
+            if end.cause != "done" and not is_move and not self.is_in_ending(end):
                 struck = self.harmful(end, lambda each, end=end: set(each.hosts) & set(end.hosts))
                 check("only a team that was struck for over 2 s starts again", struck, end)
         for fault, *others in self.rounds.values():

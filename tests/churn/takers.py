@@ -198,7 +198,7 @@ def draw_shape(chance, alone, spans):
     return shape
 
 
-def run(launcher, folder, seed, make_job, alone=False):
+def run(launcher, folder, seed, make_job, alone=False, weather=Storm):
     chance = random.Random(seed)
     shape = draw_shape(chance, alone, spans=True)
     calm = StandIns(launcher, folder / "0", chance)
@@ -216,7 +216,7 @@ def run(launcher, folder, seed, make_job, alone=False):
         command = [*shape.options, *options, program, f"records={job.folder}", *shape.words, *words]
         job.note("shape", size=shape.size, alone=alone, command=" ".join(map(str, command)))
         job.launch(command)
-        storm = Storm(job, shape)
+        storm = weather(job, shape)
         try:
             storm.rage(until=2 if how == "finalize" else number / (len(endings) + 1.3))
             end(storm, how)
