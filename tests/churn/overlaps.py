@@ -79,7 +79,10 @@ class Halving(Storm):
         self.round += 1
         choice = self.random.choice
         self.await_record([choice(["save_event", "team_ended", "team_started", "restore"])], 1.5)
-        return self.strike_machines([self.job.members()[choice(order.values)]])
+        host = self.job.members().get(choice(order.values))
+        if host not in self.job.groups:  # it has only just joined
+            self.job.find_engines()
+        return self.strike_machines([host]) if host in self.job.groups else None
 
 
 def run_halves(launcher: Launcher, folder: Path, seed: int) -> None:
