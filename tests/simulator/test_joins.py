@@ -68,8 +68,7 @@ def test_a_job_with_teams_keeps_and_tells_no_more_at_four_times_the_age(mpi):
 
 
 def test_neither_a_new_machine_nor_a_slow_first_one_puts_an_early_expulsion_off(mpi):
-    shape = "--machines", 12, "--victims", 0, "--trials", 3
-    output = simulate(mpi, "lone-silences", *shape, "--seeds", 10)
+    output = simulate(mpi, "lone-silences", "--machines", 12, "--victims", 0, "--seeds", 8)
     waited = "expelled after a loss of power, s"
     assert 4 <= figure(output, waited, "least") <= figure(output, waited, "most") < 4.6
     assert figure(output, "expelled beside stops, s", "mean") < 5.5

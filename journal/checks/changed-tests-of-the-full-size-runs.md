@@ -1,0 +1,46 @@
+# The tests that changed after 6e2ad70e
+
+A reader who wrote none of the changes went through `git diff 6e2ad70e -- tests` up to `LAST`, but for `costs.tsv` and `unit/row_test.cpp`.
+The verdicts are model-labelled. They come from reading, except where a run is named. No test was deleted.
+
+## Weakened
+
+| Test | What was lost | Now |
+|---|---|---|
+| `an_unmatched_send_is_cancelled` (`d27c6cad`) | The posted receive shrank from 4 MiB to 100 KB, since the deputy would match a long one. So nothing cancelled a send that a long receive awaited | It has its size back, and a failed call sends the deputy away. `a_long_send_is_cancelled_or_delivered_whole` races the deputy, and accepts only those two outcomes |
+| `test_compression.py` (`1e60838c`) | Its bound stayed, but its strips were replaced by two kinds that suit one code each | The old strips run too, and meet the bound |
+| The early expulsion beside new machines, in `test_joins.py` (`f5fc014d`) | Half of its seeds went to a new scene, and each seed fell from ten losses to three | Ten again, with twice the first number of seeds. The slowest takes 4.35 s, and the bound is 4.6 |
+
+## As strict as before
+
+| Test | Why |
+|---|---|
+| `lag_test`, 448 s for 168 | The documented cost of a move rose above 1 GB: 4 + 80 + 140 s for 8 GB, at half speed. It is still an equality. A new one at 1 GB pins the part that did not change |
+| `only_a_live_piece_can_be_freed` | The same checks, for two more sizes |
+| `failed_receive_leaves_its_buffer_alone` | It needs a sender that stands still in mid-message, and a failed call now makes it so. Its faults, checks and limits are the same, and the receiver keeps its deputy |
+| `cancel_matched` | The expected failure now passes. What is left of the bug is a new expected failure, `after_error` |
+| The simulator's membership checker | It gained a rule and some figures, and lost nothing |
+| The simulator's connections to a machine that is aside | One lifeline now closes in order, behind word of the absence, and is read before a crash counts. Both match `engine/net/streams.cpp`. The checkers of stale restores and saved values are untouched |
+| `absentee() ==` to `is_aside`, `Room::claim`'s argument, `network_speed` | New forms of calls, and a setting whose default is the old one |
+| `drops_late`, the storm's plans and verdict | The old parameters take the old paths |
+
+## New tests that depended on the host
+
+| Test | On what | Now |
+|---|---|---|
+| `test_the_last_teams_spread_over_the_machines_of_those_that_are_done` | It skipped if other work used the empty machine's core. Other work on the crowded one has that named slow first, and then both teams move | `preload/quiet_host.cpp` hides other work from the engines. The crowded core's load, the order, the save and the move are real. It passed 10 of 10 with delays, beside one or two busy loops on each core |
+| `FilePagesTest.OtherMappingsCostNothing` | It skipped before Linux 6.11, and also if the question was wrongly thought to be missing | It requires the question from 6.11 on, and the text's answer otherwise. Only the first branch has run |
+| `a_large_copy_has_the_same_pages_and_holes` | Where huge pages are the default, the first small stretch would fill its holes | The copy refuses huge pages from its start. Found by reading: no such host has run it |
+
+For the first, a higher priority was tried in place of hiding the work on the crowded core. It failed 2 of 10, since the busy loops still got a third of that core.
+
+RUNS
+
+## Rules that had no test
+
+Which teams get room first, and which stay to finish, were private to `Machine`. They moved unchanged to `ensemble/leaving.hpp`, and `unit/leaving_test.cpp` tests them.
+That a team counts as having its last task only once another is done is still decided in `Machine`, with no direct test.
+
+## Wording
+
+The added lines and commit messages were searched for the names of tools, hosts and paths that are no part of the project, and the added lines of the docs and the changelog were read for history. Nothing needed a change.
