@@ -86,8 +86,8 @@ class Run:
             if not self.is_in_ending(lost) and not self.is_over(lost):
                 check("only a machine that was struck for over 2 s is lost", struck, lost)
         for end in self.by["team_ended"]:
-            is_move = end.reason.endswith("is crowded")
-            if end.cause != "done" and not is_move and not self.is_in_ending(end):
+            is_ordered = self.by["halving"] and end.reason.endswith("is crowded")
+            if end.cause != "done" and not is_ordered and not self.is_in_ending(end):
                 struck = self.harmful(end, lambda each, end=end: set(each.hosts) & set(end.hosts))
                 check("only a team that was struck for over 2 s starts again", struck, end)
         for fault, *others in self.rounds.values():
