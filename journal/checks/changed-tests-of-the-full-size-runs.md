@@ -1,6 +1,6 @@
 # The tests that changed after 6e2ad70e
 
-A reader who wrote none of the changes went through `git diff 6e2ad70e -- tests` up to `LAST`, but for `costs.tsv` and `unit/row_test.cpp`.
+A reader who wrote none of the changes went through `git diff 6e2ad70e -- tests` up to `eb8d2095`, but for `costs.tsv`.
 The verdicts are model-labelled. They come from reading, except where a run is named. No test was deleted.
 
 ## Weakened
@@ -10,6 +10,7 @@ The verdicts are model-labelled. They come from reading, except where a run is n
 | `an_unmatched_send_is_cancelled` (`d27c6cad`) | The posted receive shrank from 4 MiB to 100 KB, since the deputy would match a long one. So nothing cancelled a send that a long receive awaited | It has its size back, and a failed call sends the deputy away. `a_long_send_is_cancelled_or_delivered_whole` races the deputy, and accepts only those two outcomes |
 | `test_compression.py` (`1e60838c`) | Its bound stayed, but its strips were replaced by two kinds that suit one code each | The old strips run too, and meet the bound |
 | The early expulsion beside new machines, in `test_joins.py` (`f5fc014d`) | Half of its seeds went to a new scene, and each seed fell from ten losses to three | Ten again, with twice the first number of seeds. The slowest takes 4.35 s, and the bound is 4.6 |
+| The churn's rule that only a struck team starts again | It excused every move from a crowded machine, in all loads, for the sake of the one that orders such moves | It excuses them only in a run that has such orders. That load needs `paths/probes.patch`, and was not run again |
 
 ## As strict as before
 
@@ -23,6 +24,9 @@ The verdicts are model-labelled. They come from reading, except where a run is n
 | The simulator's connections to a machine that is aside | One lifeline now closes in order, behind word of the absence, and is read before a crash counts. Both match `engine/net/streams.cpp`. The checkers of stale restores and saved values are untouched |
 | `absentee() ==` to `is_aside`, `Room::claim`'s argument, `network_speed` | New forms of calls, and a setting whose default is the old one |
 | `drops_late`, the storm's plans and verdict | The old parameters take the old paths |
+| `health/work.cpp` (`7e8d978f`) | Its load is meant not to compress, and repeats now do. Faults and limits are the same. In the one failure only the thin link went unnamed, which fits, but it never came again, so the cause is not proven. `test_thin_late_and_lossy_links` passed 3 of 3 with delays |
+| `row_test.cpp` (`488a6f38`) | Stricter: it compares each store in order, and adds waits and aliases. The bytes are no longer compared after each frame, but equal stores imply equal bytes |
+| The churn's count of losses | Stricter: a fault of up to 2 s no longer excuses a lost save |
 
 ## New tests that depended on the host
 
@@ -34,7 +38,8 @@ The verdicts are model-labelled. They come from reading, except where a run is n
 
 For the first, a higher priority was tried in place of hiding the work on the crowded core. It failed 2 of 10, since the busy loops still got a third of that core.
 
-RUNS
+The new tests of the deputy, of bulk beside short epochs, of rows on own arrays, `MPI_Alloc_mem`, late unlocks, late holders, double drops, making room and absences passed 10 of 10 each with delays, on four cores of a busy host.
+Those of a holder that slept with its clock and of a second thread beside the deputy passed 5 of 5. None was run under the sanitizers for this check.
 
 ## Rules that had no test
 
