@@ -1,5 +1,6 @@
 add_subdirectory(workloads)
 add_subdirectory(calls)
+add_subdirectory(independent)
 
 add_executable(tcp_stream tcp_stream.cpp)
 set_target_properties(tcp_stream PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,0 +1,5 @@
+foreach(program halos queue scatter)
+  add_executable(independent_${program} ${program}.cpp)
+  set_target_properties(independent_${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(independent_${program} PRIVATE mpi_abi)
+endforeach()
