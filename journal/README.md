@@ -182,6 +182,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [time-accounts](time-accounts.md) | Counting where a run's time goes, naming who holds it up, and what that costs |
 | [05-baseline](05-baseline.md) | The first commit that did the whole job |
 | [benchmark-fairness](benchmark-fairness.md) | Configuring the other MPIs fairly |
+| [independent-workloads](independent-workloads.md) | Programs written without sight of the benchmark, and why they gain less |
 | [figures-beside-releases](figures-beside-releases.md) | An earlier comparison with them, and which rows were slower than 0.4.0 |
 | [figures-after-the-fixes](figures-after-the-fixes.md) | The runs behind the manual's comparison with the peers |
 | [figures](figures.md) | That comparison before the fixes of 0.2.0 |
