@@ -208,7 +208,7 @@ class Gossip {
   std::size_t amendments_made_ = 0;
   Time ends_wished_at_{};  // or the last was granted
   int flushes_ = 0;        // since the last tick
-  int missed_views_ = 0;  // likewise
+  int missed_views_ = 0;   // likewise
   Time next_quick_reply_ = Time::min();
   std::minstd_rand random_;
 
