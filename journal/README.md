@@ -276,6 +276,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [first-users-of-teams](checks/first-users-of-teams.md) | A first user's trials of teams, State and queues |
 | [teams-and-queues-recorded](checks/teams-and-queues-recorded.md) | Teams, State, mirrored windows and queues, recorded under faults |
 | [lists-and-folders-recorded](checks/lists-and-folders-recorded.md) | Lists, names, folders and the example, recorded under faults |
+| [late-holders-and-tight-saves-recorded](checks/late-holders-and-tight-saves-recorded.md) | Late holders, double silences, tight saves and moving halves, recorded under faults |
 | [testers-of-the-fifth-landing](checks/testers-of-the-fifth-landing.md) | Testers of the fifth landing |
 | [changed-tests-of-the-teams-round](checks/changed-tests-of-the-teams-round.md) | A second reader's verdict on each test that changed after `4e57cece` |
 | [tight-saves-and-late-holders](checks/tight-saves-and-late-holders.md) | A second reader on absences, late holders and the clearing of room: one write that was taken back, and its fix |
