@@ -928,6 +928,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 |---|---|---|---|
 | Checkpoints | [links-for-copies](paths/links-for-copies.patch) | A second bank of links for the bytes of copies | [copies-beside-epochs](copies-beside-epochs.md) |
 | | [lent-pages](paths/lent-pages.patch) | Spare blocks that the kernel may take back | [small-machines](small-machines.md) |
+| | [probes](paths/probes.patch) | Records of rare paths, for the fault drivers to aim at and count | [late-holders-and-tight-saves-recorded](checks/late-holders-and-tight-saves-recorded.md) |
 | | [scattered-partners](paths/scattered-partners.patch) | Four partners for a machine's second copies | [full-saves](full-saves.md) |
 | | [wider-throttle](paths/wider-throttle.patch) | At least 2 MiB of copies under way | [full-saves](full-saves.md) |
 | | [rotating-listener](paths/rotating-listener.patch) | The listener's work goes round the cores | [full-saves](full-saves.md) |
