@@ -42,11 +42,19 @@ The fix has two costs.
 
 ## Other failures of new seeds
 
-These lose nothing that was saved. They are not fixed, and have no test. The seeds are for `9eac2c26`, and it is not known whether the faults are older.
+These lose nothing that was saved, and `6e2ad70e` has all three. None is fixed. Each has a line in the manual, and a test in `tests/simulator/test_rare_stories.py` that is expected to fail.
+A seed stops failing when timing changes, so the tests use `--story`, which keeps one seed's faults and varies the rest.
 
-- `team-silences` 70349 and 70378, and 71128 with `--mirrors`. Machines join while others are paused, and then all who know both crash. The two groups stay strangers and are cut off, even where together they are a majority.
-- `teams --saves --mirrors` 70291, and `absences --mirrors` 80472. A machine that cannot send has not noticed the others' silence within the bound. That is about one seed in 600 with `--mirrors`, and none in 900 without. The cause was not traced.
-- `worlds --saves --mirrors` 70570. A call waits for over 5 s after a pause, for a machine that has cut its own off. Both are expelled by then.
+| Failure | Seeds | At `6e2ad70e` | Cause |
+|---|---|---|---|
+| Machines join while others are paused, and all who know both crash. The two groups are cut off, even where together they are a majority | `team-silences` 70349 and 70378, and 71128 with `--mirrors` | All three fail, with the scenario copied in | A machine ignores those that it has not heard of, as [joining](../joining.md) says. A fix must let it take views from a stranger, and keep that entry's proof |
+| A machine that cannot send has not noticed the silence after 3.8 s | `teams --saves` 70291 | That seed fails too. With `--mirrors`, 2 of 3,000 seeds do, against 4 at `708474b4` | In the three seeds traced, it took its own backlog for a full path, which adds 0.6 s |
+| A call waits for over 5 s after a pause, for a machine that has cut its own off | `worlds --saves --mirrors --story 70570` | 2 of 200 seeds fail, against 8 or more at `708474b4` | Not traced, nor why it may have become more frequent |
+
+The same sweeps met four more failures, which have no test. All are of `teams --saves`, and all but the last with `--mirrors`.
+
+- At `708474b4`, a checkpoint call takes over 2 s in seeds 70585 and 70738. The calls do end. Those seeds have calls of 2.6 and 5.1 s at `6e2ad70e` too, where the check passes. The second loses 1% of its packets.
+- Only at `6e2ad70e`, a return is not seen in 71047, and a machine is cut off too soon in 70677.
 
 ## Not checked
 

@@ -10,6 +10,7 @@ struct Options {
   std::string scenario = "random";
   std::uint64_t first = 1;
   std::uint64_t seeds = 1;
+  std::optional<std::uint64_t> story;
   std::size_t machines = 0;
   std::size_t victims = 1;
   int trials = 10;
@@ -123,10 +124,12 @@ int simulate(const Options& options) {
   std::uint64_t failures = 0;
   std::uint64_t fingerprint = 0;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
-    Random random(seed);
-    Plan plan = draw_plan(options, seed, random, statistics);
+    const std::uint64_t story = options.story.value_or(seed);
+    Random random(story);
+    Plan plan = draw_plan(options, story, random, statistics);
+    if (story != seed) random = Random(seed);
     if (options.fatal_errors) plan.program = Plan::Program::kFatalErrors;
-    plan.bypasses = options.bypass || seed % 3 == 2;
+    plan.bypasses = options.bypass || story % 3 == 2;
     plan.late_gets = options.late_gets;
     const bool has_single_losses = options.scenario == "storm" || options.scenario == "old-age";
     if (options.saves)
@@ -177,6 +180,7 @@ int main(int argc, char** argv) try {
   app.add_option("scenario", options.scenario)->check(CLI::IsMember(scenarios));
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds to run");
+  app.add_option("--story", options.story, "Give every seed the job and the faults of this one");
   app.add_option("--machines", options.machines,
                  "Optional only for random, worlds, joins, attempts, absences and those of teams")
       ->check(CLI::Range(2, 5000));
