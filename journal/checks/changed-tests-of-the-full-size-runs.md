@@ -1,6 +1,6 @@
 # The tests that changed after 6e2ad70e
 
-A reader who wrote none of the changes went through `git diff 6e2ad70e -- tests` up to `eb8d2095`, but for `costs.tsv`.
+A reader who wrote none of the changes went through `git diff 6e2ad70e -- tests` up to `0bade90b`, but for `costs.tsv`.
 The verdicts are model-labelled. They come from reading, except where a run is named. No test was deleted.
 
 ## Weakened
@@ -23,6 +23,7 @@ The verdicts are model-labelled. They come from reading, except where a run is n
 | The simulator's membership checker | It gained a rule and some figures, and lost nothing |
 | The simulator's connections to a machine that is aside | One lifeline now closes in order, behind word of the absence, and is read before a crash counts. Both match `engine/net/streams.cpp`. The checkers of stale restores and saved values are untouched |
 | `absentee() ==` to `is_aside`, `Room::claim`'s argument, `network_speed` | New forms of calls, and a setting whose default is the old one |
+| The simulator's `--story` | Without it, each seed draws as before |
 | `drops_late`, the storm's plans and verdict | The old parameters take the old paths |
 | `health/work.cpp` (`7e8d978f`) | Its load is meant not to compress, and repeats now do. Faults and limits are the same. In the one failure only the thin link went unnamed, which fits, but it never came again, so the cause is not proven. `test_thin_late_and_lossy_links` passed 3 of 3 with delays |
 | `row_test.cpp` (`488a6f38`) | Stricter: it compares each store in order, and adds waits and aliases. The bytes are no longer compared after each frame, but equal stores imply equal bytes |
@@ -39,7 +40,7 @@ The verdicts are model-labelled. They come from reading, except where a run is n
 For the first, a higher priority was tried in place of hiding the work on the crowded core. It failed 2 of 10, since the busy loops still got a third of that core.
 
 The new tests of the deputy, of bulk beside short epochs, of rows on own arrays, `MPI_Alloc_mem`, late unlocks, late holders, double drops, making room and absences passed 10 of 10 each with delays, on four cores of a busy host.
-Those of a holder that slept with its clock and of a second thread beside the deputy passed 5 of 5. None was run under the sanitizers for this check.
+Those of a holder that slept with its clock and of a second thread beside the deputy passed 5 of 5. Only the test of spreading was also run under the sanitizers, twice.
 
 ## Rules that had no test
 
