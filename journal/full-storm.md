@@ -1,3 +1,97 @@
 # Full at full size
 
-**The question.** What goodput do 16 teams of 256 ranks keep, with 275 MiB of noise in each, while one of 132 machines is lost each minute? [Small runs](full-saves.md) suggest about 80%, against a target of 90%. The run has yet to be made.
+**The question.** What goodput do 16 teams of 256 ranks keep, with 275 MiB of noise in each, while one of 132 machines is lost each minute? [Small runs](full-saves.md) suggested about 80%.
+
+**It kept 84%, so the target of 90% is missed.** That is over the mean of two calm runs, which differ: it is 78% of the long one, and 90% of one that counts only 26 s. The long one is the fairer.
+
+## The runs
+
+These are all that were made at this size, at `708474b4`, on 128 + 4 virtual machines of eight cores and 32 GiB, with default settings.
+
+```sh
+bench/storm/storm.py build --full --hosts ... --self ... --key-file ... --results ... --seed 5 \
+    --first-at 30 --losses 11 --stop-at 2 --twice-at 4 --twice-after 4 --by-hand 5 6 --stages storm
+```
+
+The storm had 32 members of the example's 400 steps. The calm run before it had 16 of 60 steps, and the one after it 16 of 400. Loss 4 struck the replacement of loss 3 while its team was starting. Loss 5 was a cut of the network, and loss 6 of the power. Their times below count from the plan, about 2 s before the fault.
+
+|  | Calm | Storm | Calm again |  |
+|---|--:|--:|--:|---|
+| **The whole run, s** | 68.7 | 778.9 | 320.0 |  |
+| Steps a second that count, while all teams have work | 27.3 | 24.5 | 31.2 |  |
+| **Goodput** | 93.4% | 83.6% | 106.6% | over the calm runs' mean |
+| The limit, s | 15.5 | 207.3 | 103.6 | all steps at the bare program's 62 a second, with nothing sent |
+| Run over limit | 4.42 | 3.76 | 3.09 |  |
+| Rate over the bound's | 44% | 40% | 51% |  |
+| *Half, 90% and the last of the machines, s from the launch* |  |  |  |  |
+| Ranks are in MPI | 0.2, 0.2, 0.3 | 0.1, 0.1, 0.2 | 0.1, 0.1, 0.4 |  |
+| First exchange | 0.9, 1.0, 1.2 | 0.5, 1.4, 1.6 | 1.1, 1.1, 1.3 |  |
+| Last work | 39.7, 48.1, 68.2 | 472.9, 629.9, 778.7 | 205.4, 267.5, 319.7 |  |
+| Ranks have ended | 39.3, 47.5, 68.2 | 472.5, 629.8, 778.4 | 204.9, 267.2, 319.3 |  |
+| From the first idle team to the last step, s | 35.0 | 382.2 | 133.7 |  |
+| An epoch: median and slowest 1%, ms | 50.5, 240 | 42.5, 202 | 42.5, 170 |  |
+| *Share of the cores up to the 90%, in %* |  |  |  |  |
+| Computing: ranks | 39.0 | 38.3 | 40.7 |  |
+| Engines in user mode | 0.5 | 0.8 | 0.6 |  |
+| Sending: engines in the kernel | 0.7 | 1.5 | 0.7 |  |
+| Sending: interrupts and tunnels, with all other work | 2.5 | 3.1 | 2.6 |  |
+| On disk | 0.0 | 0.0 | 0.0 |  |
+| Taken by the hypervisor | 5.0 | 4.8 | 4.5 |  |
+| Idle | 52.2 | 51.5 | 51.0 |  |
+| *A rank's time up to the 90%, in %* |  |  |  |  |
+| Computing | 13.9 | 12.9 | 13.7 |  |
+| Waiting for locks and unlocks | 4.1 | 4.2 | 4.0 |  |
+| Waiting for messages | 0.0 | 0.0 | 0.0 |  |
+| Waiting in collectives | 33.0 | 36.1 | 33.4 |  |
+| Waiting for strips, or otherwise | 8.1 | 9.2 | 9.6 |  |
+| Waiting for a core | 36.4 | 35.6 | 38.5 |  |
+| Saving | 0.0 | 1.1 | 0.0 |  |
+| Recovering | 4.6 | 1.0 | 0.9 |  |
+| *What the teams' time was lost to, while all had work, in %* |  |  |  |  |
+| Waiting for a silent machine | 0.0 | 0.9 | 0.0 |  |
+| Starting again and restoring | 0.0 | 0.7 | 0.0 |  |
+| Computing steps again | 0.0 | 8.9 | 0.0 |  |
+| Paused for saves | 0.0 | 0.1 | 0.0 |  |
+| The rest of the gap to the calm rate | 6.6 | 5.8 | -6.6 | slower steps, and waits of teams that run |
+| *Single figures* |  |  |  |  |
+| Saves | 0 | 2 | 0 |  |
+| A typical save: its pause, and until it is safe, s |  | 9.024, 126.463 |  |  |
+| Longest epoch, s | 0.8 | 1.5 | 0.8 |  |
+| Longest wait between two steps, s | 2.2 | 12.1 | 2.1 |  |
+
+Why the last were last.
+Calm: Of the last 13 machines, 8 recovered from a fault, 5 ran slower. The ranks of node83 waited least for others, 35% (median 44%). Its cores were idle for 17% (median 66%), and the hypervisor took 41% (median 1%).
+Storm: Of the last 13 machines, 7 waited for others, 4 recovered from a fault, 1 had more work, or slower cores, 1 ran slower. The ranks of node131 waited least for others, 34% (median 51%). Its cores were idle for 54% (median 61%), and the hypervisor took 1% (median 3%).
+Calm again: Of the last 13 machines, 11 waited for others, 1 had more work, or slower cores, 1 ran slower. The ranks of node106 waited least for others, 24% (median 46%). Its cores were idle for 30% (median 59%), and the hypervisor took 2% (median 3%).
+
+| Loss | Count | With teams | Until it is final | Until all its teams have restored |
+|---|--:|--:|--:|--:|
+| by hand | 2 | 2 | 6.6, 6.9, 7.3 | 14.4, 15.3, 16.3 |
+| kill | 5 | 4 | 0.1, 0.3, 0.6 | 1.5, 8.1, 12.1 |
+| silence | 4 | 3 | 4.4, 4.5, 4.6 | 10.4, 12.4, 16.3 |
+| stop | 1 | 1 | 31.0, 31.0, 31.0 | 33.3, 33.3, 33.3 |
+
+Those are the least, the median and the most seconds from the fault.
+
+No healthy machine or rank was lost, no team was moved, and no epoch of an attempt that counted took over 1.5 s. The fullest machine had 3.7 GiB free. One machine was named slow for 5 s, and another for a minute.
+
+## What this does not show
+
+- **The answer was compared for the first 16 of the 32 members,** and is the same. A whole calm run did not fit into the time on the machines.
+- **Nothing was restored.** Every struck member began again, and only two saves became safe. So the loss during a recovery met a restart, and no transfer. One restore of this size was [timed on eight machines](full-saves.md#measured), without a check of its answer.
+- **Goodput counts the first 387 s,** with eight losses and the stopped rank. The last two losses struck machines with no ranks. The first two were cheap, since the members had just begun.
+- Members of hours would keep about 60%, by arithmetic.
+
+## Where the time goes
+
+Against the long calm run, 22 points are lost.
+
+| Points | To what |
+|--:|---|
+| 14 | Steps computed again. The table has 8.9, and two teams that restarted after the 387 s lost 5 more from within them |
+| 1.6 | Silences, the stopped rank and restarts |
+| 6 | Not split. Between 120 and 300 s, 21 to 56 machines were sending saves, of which one became safe before its member ended. The storm's 387 s also hold a change of members, and the machines drift |
+
+**What stands in the way is the price of a save.** It took 120 and 133 s until safe, and a member lasts 180 to 320 s. So a strike costs half a member, or 12 points, with or without saves. For 90%, 8 GB would have to leave each machine in about 20 s, at a cost of 2 s.
+
+The calm job is at half of the bound, with half of its cores idle. The bound adds up all machines, while a team goes at the pace of its slowest. Its meetings for offers are where the others wait.
