@@ -78,3 +78,36 @@ The cut and the loss of power are left out of the restores' rows, since the scri
 ## Status and the report at this size
 
 `tidelock status` took 5.8 s on a machine of the job, of which 2 s were its own processor time, and printed 1,561 lines, with the answers in the first six. `tidelock report` of the first calm run took 0.4 s. Its page has 1.7 MB, and Chromium drew it in 1.3 s. The herd of first saves and the moved pod are plain to see there.
+
+## Again, after the changes that followed
+
+**The questions.** Do the moves of halves, the earlier expulsions and the pacer's changes help the storm with a loss every 15 s? Does the queue's rule for [late holders](late-holders.md) flap on 138 busy machines?
+
+The product was that of `d3da4b08`, on other machines of the same kind, with the same plan of 15 losses. Each is one run, and both gave the earlier answer. The bound did 5,839 steps a second before them, and 4,960 after.
+
+| | Calm | A loss every 15 s |
+|---|--:|--:|
+| **The whole run, s** | 217 | 306 |
+| Over the limit of 211 s, from the first bound | 1.03 | 1.45 |
+| Steps a second that count | 6,649 | 4,695 |
+| **Goodput** | | **70.6%** |
+| First exchange: half, 90% and the last of the machines, s | 1.0, 2.0, 2.4 | 0.9, 1.9, 2.0 |
+| Last work | 187, 216, 217 | 267, 302, 303 |
+| From the first idle team to the last step, s | 62 | 88 |
+| An epoch: median, slowest 1% and longest, ms | 43, 170, 3,800 | 51, 202, 3,000 |
+| Cores, in %: ranks, engines in user mode and in the kernel, tunnels, hypervisor, idle | 26, 10, 5, 14, 5, 41 | 22, 11, 5, 16, 7, 39 |
+| Points lost to silences, restarts, steps computed again, saves' pauses and the rest | 0, 0.4, 0.9, 0.2 | 1.9, 2.9, 11.3, 3.4, 9.8 |
+| Saves, with a typical pause and time until safe, s | 373; 1.4, 4.9 | 7,702; 0.8, 2.5 |
+| Until all had restored after a crash: least, median and most s | | 3.7, 8.0, 18.6 |
+| After a silence; after eight neighbours | | 10.8, 16.8, 21.7; 12.1 |
+| Checkpoints lost; healthy machines expelled | 0; 0 | 0; 0 |
+| Teams moved off crowded machines; off those named slow that nobody had slowed | 308; 64 | 96; 3 |
+
+Of the last 14 machines, eight waited for others in each run, and the rest ran slower or had just taken moved teams.
+
+- **The target of 75% is still missed.** The bound fell by 15% across both storms, so they compare in that. But the hypervisor took 12% in the first and 7% in this one, so we cannot say how much of the nine points is ours.
+- **The queue did not flap.** It was placed once in the calm run and three times in the storm, as in the earlier one.
+- **No epoch took over 5 s,** and far fewer teams left machines that were wrongly named slow.
+- **Moves of halves are now common, and their gain is not proven.** Three came between 35 and 90 s of the calm run. Its rate was about 6,100 during them and 7,250 for the next minute, against 6,850 before. The later ones came in the tail, which is no shorter than it was.
+- **A host that joins again after a silence can be named for losing packets.** That befell the same host in both storms, and cost three moves here.
+- **Restores still take twice their target,** and those after a silence more. [Restart phases](restart-phases.md) splits that time on one pod.

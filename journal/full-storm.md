@@ -2,7 +2,7 @@
 
 **The question.** What goodput do 16 teams of 256 ranks keep, with 275 MiB of noise in each, while one of 132 machines is lost each minute? [Small runs](full-saves.md) suggested about 80%.
 
-**It kept 84%, so the target of 90% is missed.** That is over the mean of two calm runs, which differ: it is 78% of the long one, and 90% of one that counts only 26 s. The long one is the fairer.
+**It kept 78% of the long calm run's rate, so the target of 90% is missed.** The table says 84%, which is over the mean of that run and of a short one that counts only 26 s.
 
 ## The runs
 
