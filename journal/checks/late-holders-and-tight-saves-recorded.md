@@ -106,3 +106,5 @@ A missed bound counts only if it repeats on idle cores. With the same seed and b
 - A paused holder that outlives all the others, or a pause in which the clock stands still. [The second reader](tight-saves-and-late-holders.md) has those, with one open case.
 - Three silent machines, the loss of a majority, and the 5 s bound with two silent machines, where the rule allows 20 s.
 - A real lack of memory, segments over 8.8 MB, bad disks, sanitized builds, real machines, and more than 16 ranks.
+
+The whole check was repeated on `beaed984`, after the last fixes, with seed 9103 and beside a run of the sanitized tests. All 14 loads and 9 audit trials passed.
