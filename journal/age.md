@@ -96,5 +96,5 @@ Four runs gave 1,270 to 1,820 KiB before, and 780 to 860 once those figures left
 **Retiring needed every machine to answer,** so that the others would keep a majority. The proposer now checks just that. It also needed equal digests of news, and so rounds, which a silent machine holds up. It is enough that one other machine has its whole log.
 A retired machine whose neighbours had all retired after it found nobody to answer, and stayed for `--expel-after`. It now asks strangers too, and stayed at most 0.09 s in 40 seeds of `exodus`.
 
-**`simulator joins --mirrors --seed 6332` notices a silence late** because of the allowance for [full paths](../docs/links.md#full-paths). One of the observer's links had stalled behind a one-way cut, and then carried its backlog of 37 KB at once. That counts as a full path for 4 s and is remembered for 8, in which each stamp gets 0.6 s more.
+**`simulator joins --mirrors --seed 6332` notices a silence late** because of the allowance for [full paths](../docs/internals/links.md#full-paths). One of the observer's links had stalled behind a one-way cut, and then carried its backlog of 37 KB at once. That counts as a full path for 4 s and is remembered for 8, in which each stamp gets 0.6 s more.
 The checker does not know of that allowance. With `--saves` as well, 2 of 250 seeds failed that check, and both had a full path. We changed neither the rule nor the checker.

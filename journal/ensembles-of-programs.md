@@ -1,7 +1,7 @@
 # Ensembles of unchanged programs
 
 A lab's model sets no error handler, so a death ends it. It does write restart files. `tidelock ensemble` starts only the members that were hit again, inside one job.
-This entry is about its scheduler and its folder. [The manual](../docs/unchanged-models.md) has the rules, and [another page](../docs/ensemble-format.md) the format.
+This entry is about its scheduler and its folder. [The manual](../docs/unchanged-models.md) has the rules, and [another page](../docs/internals/ensemble-format.md) the format.
 
 ## Who schedules
 

@@ -81,7 +81,7 @@ who was told, that a fault explains each error, and the 5 s bound. It does not c
 The second plants four defects in a scratch copy, and on commit `4f03580` the checker caught each: no fence, an acknowledgment before the write, a widened range and a split element.
 
 On real machines, run `build/tests/history/workload folder=DIR seconds=60 rate=10 bulk=16384`, gather the folders, and give them to `-m history.check`. Records of destroyed
-hosts may be missing. [simulator.md](../docs/simulator.md) covers the seeded simulator, which reaches larger jobs and rarer interleavings.
+hosts may be missing. [simulator.md](../docs/internals/simulator.md) covers the seeded simulator, which reaches larger jobs and rarer interleavings.
 
 ## The audit
 

@@ -1,6 +1,6 @@
 # Telling a full path from a sick one
 
-Both make answers late. A full path keeps moving new bulk bytes, and a sick one does not. [The manual](../docs/links.md#full-paths) has the rule, and [the bug](bugs/full_link.md) the results. No lease or promise depends on it: it only decides when to complain, dial and suspect.
+Both make answers late. A full path keeps moving new bulk bytes, and a sick one does not. [The manual](../docs/internals/links.md#full-paths) has the rule, and [the bug](bugs/full_link.md) the results. No lease or promise depends on it: it only decides when to complain, dial and suspect.
 
 | Option | Why not, or why |
 |---|---|

@@ -44,7 +44,7 @@ So the peer's 554 ms is about one core doing the 512 ms of work alone. Tidelock 
 | `mpix_assert_no_outside_news` | 13,615 and 13,578 |
 | Rank 0's machine does not draw | 35,026 and 35,762 |
 
-Half of the packets are thus the [lease's question](../docs/protocol.md#when-a-clock-stands-still), and a shared lock does not avoid it. The guess that the lock's kind or the handler explains the gap was wrong.
+Half of the packets are thus the [lease's question](../docs/internals/protocol.md#when-a-clock-stands-still), and a shared lock does not avoid it. The guess that the lock's kind or the handler explains the gap was wrong.
 The ranks of rank 0's machine draw hardly more than the others, though they need no network. They probably wait behind remote epochs that wait for an echo, and take the cores that the benchmark leaves to that engine. Neither was confirmed: on four cores, idling them made the run slower.
 
 ## Halos: 1.0, where the benchmark has 2.6

@@ -30,7 +30,7 @@ None of the others was built. The first two and the fifth are what other librari
 
 ## The design
 
-[The manual](../docs/protocol.md#intents) has the rules. These were the choices within it.
+[The manual](../docs/internals/protocol.md#intents) has the rules. These were the choices within it.
 
 **A cached lock for each rank, not a mode for each machine.** The first plan had a mode that a leader closes and opens down a tree. That needs round numbers, a way to undo a close when a holder waits for a newcomer, and a way to heal when two leaders have disagreed.
 A lock that is kept until it is recalled needs none of these. A newcomer is just another grant. A switch costs what the last turn's holders cost, so it is cheap in a wide window that few ranks use. And a new arbiter needs no state, since it can assume that everybody holds everything.

@@ -1,6 +1,6 @@
 # Queues
 
-A queue had to be library code over a mirrored window: lock, draw with an atomic, repair what a dead holder left. [The design](../docs/queue-design.md) says what was built. This says why.
+A queue had to be library code over a mirrored window: lock, draw with an atomic, repair what a dead holder left. [The design](../docs/internals/queue-design.md) says what was built. This says why.
 
 ## No lock across a round trip
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A step of the ensemble writes to each neighbour under an exclusive lock. Each epoch took two round trips, since the target [asks whether the write is still wanted](../docs/protocol.md#leases).
+A step of the ensemble writes to each neighbour under an exclusive lock. Each epoch took two round trips, since the target [asks whether the write is still wanted](../docs/internals/protocol.md#leases).
 And each lock waited for the grant of the one before. Two neighbours thus cost four round trips, where bare sockets need one. [The manual](../docs/mpix.md#assertions) describes the two keys that remove three of them.
 
 ## The question

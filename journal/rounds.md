@@ -20,7 +20,7 @@ Each was written down before its cluster was started. One pod of 16 machines wit
 
 - **`MPIX_Win_await_origins`.** The mailbox has a bit for each origin, modulo 61. A writer clears its bit, and wakes the rank only if that was the last awaited one. Answers to begun unlocks are counted by the inbox's length, and wake nobody until all are there.
   Exact counts for each origin would need a table for each window, which local writers would have to map. With bits, a collision only ends a wait early.
-- **Rounds,** as [the manual](../docs/architecture.md#rounds) has them. They are timed, so no rank has to wake its worker, and one that dies or stops holds nothing up. Only the new call turns them on, so programs that wait otherwise keep their latency.
+- **Rounds,** as [the manual](../docs/internals/architecture.md#rounds) has them. They are timed, so no rank has to wake its worker, and one that dies or stops holds nothing up. Only the new call turns them on, so programs that wait otherwise keep their latency.
 - **A short epoch stays in one frame,** a frame is allocated at the size of the last, and the tick leaves a calling rank's outbox to its round. In the first profile the tick sent about a seventh of the bytes, in packets of its own. These were not timed by themselves.
 
 ## Where a step's time goes

@@ -6,7 +6,7 @@
 
 **Cause.** Only the receiver's library knew whether a receive had matched the offer.
 
-**Fix.** [The receiver's engine answers](../../docs/message-design.md#cancelled-sends). A send that was matched, or the send of a cancelled `MPI_Isendrecv`, hands its rest to a copy, so a persistent one can start again at once.
+**Fix.** [The receiver's engine answers](../../docs/internals/message-design.md#cancelled-sends). A send that was matched, or the send of a cancelled `MPI_Isendrecv`, hands its rest to a copy, so a persistent one can start again at once.
 
 | Way, on paper | Why not |
 |---|---|

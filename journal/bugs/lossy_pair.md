@@ -8,7 +8,7 @@
 | A host that lost 50% with 1 MiB under way stayed for 26 to 101 s, in place of 17 | Its own bytes made it count as full |
 | A host that lost 50% stayed for over 55 s, in 2 of 1,000 seeds | Three lucky answers in a row ended each wait |
 
-**Fix** (`5888caa9`). A link in trouble counts how many of its [soundings](../../docs/links.md#soundings) return. A lossy pair gets no excuse from a full path, and needs 32 answers in a row.
+**Fix** (`5888caa9`). A link in trouble counts how many of its [soundings](../../docs/internals/links.md#soundings) return. A lossy pair gets no excuse from a full path, and needs 32 answers in a row.
 
 | Not chosen | Why |
 |---|---|

@@ -6,7 +6,7 @@ Found by a tester (a model).
 
 **Cause.** It voted again to the root, whose library answers only inside an MPI call.
 
-**Fix.** [Each rank's engine keeps its latest result](../../docs/message-design.md#agreements), and answers in its place. The engine falls silent before it announces that rank's death. Otherwise a member that had yet to hear of the death could get a result that the others had already replaced.
+**Fix.** [Each rank's engine keeps its latest result](../../docs/internals/message-design.md#agreements), and answers in its place. The engine falls silent before it announces that rank's death. Otherwise a member that had yet to hear of the death could get a result that the others had already replaced.
 
 | Other way, on paper | Why not |
 |---|---|

@@ -42,4 +42,4 @@ A few hundred runs cannot show a rate of one in thousands, so we measured what e
 ## A stay after the end
 
 In `files/cut_sharer`, and in `network/udp_pairs` under jitter, hosts can stay after the job's end. By reading, each has the verdict, and waits for a neighbour that it could not hear and that has left or stays too.
-It cannot tell that from one that missed the verdict, so it [stays](../../docs/membership.md#leaving) for `--expel-after`. Neither case's result depends on it, and nothing was changed.
+It cannot tell that from one that missed the verdict, so it [stays](../../docs/internals/membership.md#leaving) for `--expel-after`. Neither case's result depends on it, and nothing was changed.

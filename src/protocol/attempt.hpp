@@ -1,6 +1,6 @@
 // An attempt of a team, or at a member of an ensemble, is a world that begins a family of its own.
 // This is what the machines agree on about it, and what they ask of the scheduling. See
-// docs/ensemble-design.md.
+// docs/internals/ensemble-design.md.
 #pragma once
 
 #include <algorithm>

@@ -1,5 +1,5 @@
 // Questions by which a rank confirms other ranks' locks, so that it may change a file.
-// docs/file-design.md says what they are for.
+// docs/internals/file-design.md says what they are for.
 #pragma once
 
 #include "wire/record.hpp"

@@ -1,5 +1,5 @@
 // A target's gate: shared memory through which ranks of its machine lock it and write to it without
-// the engine. protocol/gate has the two sides, and docs/protocol.md the rules.
+// the engine. protocol/gate has the two sides, and docs/internals/protocol.md the rules.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // Intents keep a window's MPI_Win_lock_all epochs apart from its exclusive ones, so that the two
-// cannot deadlock. protocol/intent has the engine's side, and docs/protocol.md the rules.
+// cannot deadlock. protocol/intent has the engine's side, and docs/internals/protocol.md the rules.
 #pragma once
 
 #include <atomic>

@@ -1,6 +1,6 @@
 // The latest result of a series of agreements. A rank's engine keeps it, and gives it to members
 // that have lost their way to it, so that they need not wait for that rank's next MPI call.
-// See docs/message-design.md.
+// See docs/internals/message-design.md.
 #pragma once
 
 #include "wire/record.hpp"

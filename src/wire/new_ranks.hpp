@@ -1,5 +1,5 @@
 // The records by which a rank has a world started or called off, or another rank killed.
-// docs/worlds.md has the rules.
+// docs/internals/worlds.md has the rules.
 #pragma once
 
 #include <string>

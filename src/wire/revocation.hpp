@@ -1,4 +1,4 @@
-// A revocation, and the ranks that must hear of it. docs/news.md says how it travels.
+// A revocation, and the ranks that must hear of it. docs/internals/news.md says how it travels.
 #pragma once
 
 #include <vector>

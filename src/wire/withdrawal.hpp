@@ -1,5 +1,5 @@
 // Taking back the offer of a message. The receiver's engine answers, so that the sender need not
-// wait for the receiver's next MPI call. See docs/message-design.md.
+// wait for the receiver's next MPI call. See docs/internals/message-design.md.
 #pragma once
 
 #include <array>

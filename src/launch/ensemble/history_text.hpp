@@ -1,4 +1,5 @@
-// An ensemble's history as the lines of its files. docs/ensemble-format.md describes them.
+// An ensemble's history as the lines of its files. docs/internals/ensemble-format.md describes
+// them.
 #pragma once
 
 #include "protocol/ensemble/history.hpp"

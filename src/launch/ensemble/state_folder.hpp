@@ -1,5 +1,5 @@
 // An ensemble's folder: how it is read, how a run takes it over, and what a run writes there.
-// docs/ensemble-format.md describes it. Every call here may block, and throws FileError.
+// docs/internals/ensemble-format.md describes it. Every call here may block, and throws FileError.
 //
 // Within a run, any machine may write, since all write only what a majority has decided. Between
 // runs, whatever counts is renamed into place from a subfolder that the next run removes first.

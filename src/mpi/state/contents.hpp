@@ -1,5 +1,5 @@
 // The table at the start of a saved state, which gives the label and size of each array after it.
-// docs/checkpoint-format.md describes its bytes.
+// docs/internals/checkpoint-format.md describes its bytes.
 #pragma once
 
 #include <map>

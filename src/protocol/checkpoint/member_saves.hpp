@@ -19,7 +19,7 @@ class MemberSaves {
   explicit MemberSaves(std::vector<std::string> members) : members_(std::move(members)) {}
 
   // What the job and its folder call that member's checkpoint. It is the same in every run, and
-  // docs/ensemble-format.md fixes it for every release.
+  // docs/internals/ensemble-format.md fixes it for every release.
   disk::Name in_job(std::uint32_t member, const disk::Name& own) const;
 
   // The member is done.

@@ -1,6 +1,6 @@
 // The catalog lists every checkpoint of a folder, and where its segments are. Replacing it is what
-// stores or drops one. docs/checkpoint-format.md describes the bytes, and every release must read
-// them.
+// stores or drops one. docs/internals/checkpoint-format.md describes the bytes, and every release
+// must read them.
 #pragma once
 
 #include <map>

@@ -1,5 +1,6 @@
 // A pack is a file of segments, which is written once and never changed. Only the catalog says what
-// they are. docs/checkpoint-format.md describes the bytes, and every release must read them.
+// they are. docs/internals/checkpoint-format.md describes the bytes, and every release must read
+// them.
 #pragma once
 
 #include "protocol/disk/files.hpp"

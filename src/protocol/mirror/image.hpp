@@ -1,4 +1,5 @@
-// A mirrored window in a checkpoint folder: docs/checkpoint-format.md describes its files.
+// A mirrored window in a checkpoint folder: docs/internals/checkpoint-format.md describes its
+// files.
 #pragma once
 
 #include "base/buffer.hpp"

@@ -1,5 +1,6 @@
 // The mirrored windows of a job, as one machine has them: it knows where each is, sends its ranks'
-// requests there, and holds copies of some. No I/O. docs/mirror-design.md has the whole picture.
+// requests there, and holds copies of some. No I/O. docs/internals/mirror-design.md has the whole
+// picture.
 #pragma once
 
 #include "protocol/mirror/absence.hpp"

@@ -1,5 +1,5 @@
 // Where a queue keeps what in its mirrored window. Checkpoint folders store this, so a change needs
-// a new Header::kFormat. docs/queue-design.md has the reasons.
+// a new Header::kFormat. docs/internals/queue-design.md has the reasons.
 //
 //   Header | for each 64 tasks: Masks, then each task's Stamp and result | a Seat for each rank
 #pragma once
