@@ -1,7 +1,7 @@
 # rattler-build build --recipe packaging/conda --channel conda-forge
 package:
   name: tidelock
-  version: 0.5.0
+  version: 0.6.0
 
 source:
   path: ../..
