@@ -16,6 +16,7 @@ from storm_plan import Strike, away_at
 
 # A slow machine is stopped for this long, again and again.
 SLOW_PAUSE_SECONDS = 0.95
+JOIN_SECONDS = 90  # for which a lost host tries to come back
 # With --self, a host may still be trying to join the last job, so each has a port of its own.
 PORTS = {"bound": 7461, "gather": 7462, "calm": 7463, "storm": 7464, "calm-again": 7465}
 
@@ -141,13 +142,27 @@ class Job:
         if self.settings.self:
             if not self.runs_until(back_at):
                 time.sleep(max(back_at - self.age(), 0))
-                members = [each for at, each in enumerate(self.settings.hosts) if at not in away]
-                self.launch(["--join", random.choice(members), "-ppn", self.settings.slots])
+                self.join([each for at, each in enumerate(self.settings.hosts) if at not in away])
         elif self.runs_until(back_at):
             if not self.settings.hosts:
                 return "".join(self.order("add").split()[1:2])
             self.order("add", f"{name}:{self.settings.slots}")
         return name
+
+    def join(self, members: list[str]) -> None:
+        """A cut by hand may outlast --away. Closed ports mean that the job has ended."""
+        log, give_up_at, refusals = self.part / "log", time.time() + JOIN_SECONDS, 0
+        while time.time() < give_up_at and refusals < 3:
+            start = log.stat().st_size
+            self.launch(["--join", random.choice(members), "-ppn", self.settings.slots])
+            runs = True
+            while runs:
+                time.sleep(0.2)
+                runs, said = self.runs(), log.read_bytes()[start:].decode(errors="replace")
+                if f"{self.settings.self} joined the job" in said:
+                    return
+            self.say(f"failed: {said.strip()}")
+            refusals += "refused" in said or "has ended" in said
 
     def hold_back(self, name: str, strike: Strike) -> None:
         if self.runs_until(strike.at):

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from argparse import Namespace
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -175,3 +176,29 @@ def test_a_run_that_does_not_end_meets_the_time_limit(mpi, tmp_path):
     command += ["--team-size", 2, "--model", "--steps 100000000 --tile 16"]
     result = mpi.spawn(*command).wait(120, check=False)
     assert result.returncode == 1 and "reached --time-limit" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("answers", "tries"),
+    [(["it does not answer", "machine b joined the job"], 2), (["Connection refused"] * 9, 3)],
+    ids=["cut", "ended"],
+)
+def test_a_host_tries_to_join_until_it_has_or_the_job_is_gone(
+    monkeypatch, tmp_path, answers, tries
+):
+    monkeypatch.syspath_prepend(STORM)
+    from storm_job import Job
+
+    job, launches = Job(SimpleNamespace(results=tmp_path, self="b", slots=1), "storm"), []
+    job.part.mkdir(parents=True)
+    job.note(start=0)
+    (job.part / "log").write_text("machine b joined the job\n")  # after an earlier loss
+
+    def launch(words):
+        with (job.part / "log").open("a") as log:
+            print(answers[len(launches)], file=log)
+        launches.append(words)
+
+    monkeypatch.setattr(job, "launch", launch)
+    job.join(["a"])
+    assert len(launches) == tries
