@@ -1,7 +1,7 @@
 # Journal
 
 These entries give the reasons for Tidelock's design: each problem, the options with their numbers, and what failed. An entry tells of the time when it was written, so [the manual](../docs/README.md) is the place for today's behaviour.
-Older entries use old names and old folders of cases, to which [names](names.md) is the key. The [glossary](../docs/glossary.md) has today's terms.
+Older entries use old names and old folders of cases, to which [names](names.md) is the key. The [glossary](../docs/internals/glossary.md) has today's terms.
 
 ## Epochs, locks and reports
 
@@ -288,7 +288,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 
 ## Bugs
 
-Each entry in `bugs/` tells of one bug or a few related ones, with the cause and any fixes that were tried. The manual lists [those that are open](../docs/limits.md#known-issues).
+Each entry in `bugs/` tells of one bug or a few related ones, with the cause and any fixes that were tried. The manual lists [those that are open](../docs/known-issues.md).
 
 ### Epochs and locks
 

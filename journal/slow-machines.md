@@ -1,6 +1,6 @@
 # Naming a machine that is slow
 
-**Problem.** One host of five with a round trip of 100 ms left 14% of a job's rate, and nothing named it. [The manual](../docs/health.md) has the rules that came of this.
+**Problem.** One host of five with a round trip of 100 ms left 14% of a job's rate, and nothing named it. [The manual](../docs/machines.md#slow-machines) has the rules that came of this.
 
 ## Who judges
 

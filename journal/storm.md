@@ -67,7 +67,7 @@ Machines were named slow 40 times, mostly for other work, and 2,177 ranks were e
 The rank's next epoch, for a live machine, stayed behind. It happened at one of that run's twenty losses, and one host had never shown it.
 `tidelock status` named the four ranks. The one outbox that we read began with a lock for a dead rank.
 
-**Healthy machines named slow.** There were three causes, and each now has a rule in [health.md](../docs/health.md).
+**Healthy machines named slow.** There were three causes, and each now has a rule in [health.md](../docs/machines.md#slow-machines).
 
 - Stand-ins took each other's work for other work, if the machines on their cores were not their neighbours.
 - The tunnel and the hypervisor take 20 to 65% of a busy machine for the job's own packets. That stood out during a save, and at the end, when the neighbours were idle.

@@ -1,7 +1,7 @@
 # Where the manual promises less than it did
 
 A reviewer (a model) compared the manual of `2e7aa8cb` with the brief and the earlier contracts, and found 27 weaker promises and 18 contradictions. The contradictions were matters of wording, and `ac6d6e9d` corrects those that lay in the repository.
-This table says what became of the promises. A *known issue* is one in [the manual's list](../docs/limits.md#known-issues).
+This table says what became of the promises. A *known issue* is one in [the manual's list](../docs/known-issues.md).
 
 | The earlier promise | Today |
 |---|---|

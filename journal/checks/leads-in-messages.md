@@ -21,7 +21,7 @@ Testers (models) left these suspicions untried. The verdicts are model-labelled.
 | `test_an_expelled_machine_evicts_nobody` | `91a1a28b` deleted it | It was already back |
 | `test_costs_at_four_times_the_ranks` | `5a49615a` allowed a sparse call 6 bytes a rank | 0.5 again, with the allocator's cache off. The call then held 1,904 bytes at 144 ranks and 1,904 to 1,968 at 576, in three runs |
 | `test_a_script_ends_with_messages_pending` | `569c41a3` replaced a request's wait by a blocking receive | Both run. The error stays `MPI_ERR_OTHER`, since failing that rank [broke right programs](../bugs/gives-up.md) |
-| `messages/abort_streams` | `569c41a3` dropped the check of a C++ file stream | `messages/abort_file_stream`, expected to fail. Only a destructor can flush such a stream, and exit handlers [must not run](../../docs/languages.md#logs-at-an-abort) |
+| `messages/abort_streams` | `569c41a3` dropped the check of a C++ file stream | `messages/abort_file_stream`, expected to fail. Only a destructor can flush such a stream, and exit handlers [must not run](../../docs/languages.md) |
 | Five cases of idle leftovers | `47014da9` gave them `--linger 0` | `output/idle_leftover` has the default, and is expected to fail. Until it wakes, the helper of `output/sleeping_helper` looks the same, and must be waited for |
 | `fortran/deferred_length_section` | `7d4023ef` made a refusal a warning | It was already strict, and expected to fail |
 | `launch/one_host_listens` | `8141aca7` let a job on one remote host listen | Not restored. The old check [asked for what no release promised](fast-paths.md), and contradicts the new one: that job could not be stopped |

@@ -40,7 +40,7 @@ One more step was missing. A program finds the library in the prefix that built 
 
 ## Outside suites
 
-[The results](../../docs/conformance.md) show no regression. MPICH's C tests ran at `051b1842` and again at `f56da721`; its `ft`, `spawn` and Fortran tests and mpi4py's modules last at `cf3f213f`; the generated datatypes and the other suites at `051b1842` or `cf3f213f`.
+[The results](../../docs/internals/conformance.md) show no regression. MPICH's C tests ran at `051b1842` and again at `f56da721`; its `ft`, `spawn` and Fortran tests and mpi4py's modules last at `cf3f213f`; the generated datatypes and the other suites at `051b1842` or `cf3f213f`.
 Early copies were in use: under `strace`, each of four ranks of `coll/allred` sent about 470 datagrams. Jobs of more than five ranks had too few cores for them.
 
 MPICH's makefiles give a few mixed-language tests two options of its own. `-mpi-fortran` was dropped, and `-lmpifort` was pointed at `libtidelock_fortran`.

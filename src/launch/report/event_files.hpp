@@ -9,7 +9,7 @@
 
 namespace tidelock::launch {
 
-// The fields of a record that a report uses. docs/watching.md says which event has which.
+// The fields of a record that a report uses. docs/internals/json-format.md lists them by event.
 struct Event {
   double time = 0;
   std::string kind;
