@@ -255,6 +255,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/simulator](checks/simulator.md) | Two staged stories in place of seeds, a death that was never gossiped, and a review of changed tests |
 | [checks/splits](checks/splits.md) | Trials of large splits, groups, all-to-alls and drains, and how long a lossy host stays |
 | [left-out-of-the-manual](left-out-of-the-manual.md) | Timings and details that the reference pages and those on the design no longer carry |
+| [known-issues-table](known-issues-table.md) | Known issues as one table, and what the pages for operators gave up or had wrong |
 | [layout-review](layout-review.md) | The source, read as a stranger would |
 | [layers](layers.md) | Making the library's folders depend one way |
 | [names](names.md) | Old names and their replacements |
