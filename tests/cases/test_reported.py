@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.launcher import ROOT, Launcher
+from harness.launcher import Launcher
 
 HERE = Path(__file__).parent
 AS_NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
@@ -113,7 +113,6 @@ def test_case(mpi, installed, scratch, case):
         command = [75, *AS_NOBODY, installed / "mpiexec", *case.options, f"./{case.program}"]
     settings = {
         "ENSEMBLE": str(mpi.build / "tests/mending/ensemble"),
-        "GUIDE": str(ROOT / "docs/guide.md"),
         "PATH": f"{installed}:{os.environ['PATH']}",
         "TIDELOCK_RUN_DIR": str(scratch / "jobs"),
     }

@@ -1,20 +1,21 @@
-"""The programs in docs/guide.md compile, and print what the page says that they print."""
+"""The programs that recover by themselves compile, and print what the manual says."""
 
 import re
 import shlex
+import shutil
 
 import pytest
 
 from harness.launcher import ROOT
 
-GUIDE = (ROOT / "docs/guide.md").read_text()
-SESSIONS = re.findall(r"```console\n\$ (.*)\n\$ (.*)\n([^`]*)```", GUIDE)
+PAGES = "".join((ROOT / "docs" / page).read_text() for page in ("new-ranks.md", "repairing.md"))
+SESSIONS = re.findall(r"```console\n\$ (.*)\n\$ (.*)\n([^`]*)```", PAGES)
 
 
 @pytest.fixture
 def shell(mpi, tmp_path):
-    for source, name in re.findall(r"```(?:c|fortran)\n((?:/\*|!) (\S+)\s[^`]*)```", GUIDE):
-        (tmp_path / name).write_text(source)
+    for example in "channel", "stations":
+        shutil.copytree(ROOT / "examples" / example, tmp_path, dirs_exist_ok=True)
 
     def run(line, check=True):
         tool, *arguments = shlex.split(line)

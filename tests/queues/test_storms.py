@@ -1,4 +1,4 @@
-"""The guide's first recipe gives the same bits whatever dies."""
+"""The guide's program gives the same bits whatever dies."""
 
 import re
 import shlex
@@ -15,7 +15,7 @@ from harness.process import eventually
 from queues.support import events, holders, teams
 
 SOURCES = ROOT / "examples/storms"
-GUIDE = (ROOT / "docs/guide.md").read_text()
+README, GUIDE = ((ROOT / page).read_text() for page in ("README.md", "docs/guide.md"))
 STORMS, STEPS, SIZE = 5, 30, 4
 # Every offer is saved, so a team is halfway through its first storm at this arrival.
 HALFWAY = SIZE * STEPS // 2
@@ -67,11 +67,13 @@ def resumed_steps(job):
 
 
 def test_the_guide_shows_the_programs_and_a_command_that_runs(storms, mpi):
-    for language, source in ("c", "storms.c"), ("fortran", "storms.f90"):
-        listing = re.search(rf"```{language}\n([^`]*run_storms[^`]*)```", GUIDE)[1]
+    for page, language, source in (README, "c", "storms.c"), (GUIDE, "fortran", "storms.f90"):
+        listing = re.search(rf"```{language}\n([^`]*run_storms[^`]*)```", page)[1]
         shown = listing if language == "c" else textwrap.indent(listing, "  ")
         assert shown in (SOURCES / source).read_text()
-    words = shlex.split(re.search(r"^mpiexec (.* \./storms 6) \d+$", GUIDE, re.M)[1])
+    command = re.search(r"^mpiexec (.* \./storms 6) \d+$", GUIDE, re.M)
+    assert f"build/bin/{command[0]}\n" in README
+    words = shlex.split(command[1])
     answer = storms.answer(mpi.spawn(mpi.mpiexec, *words, cwd=storms.home))
     assert len(set(re.findall(r"^storm \d: (\d\.\d{16}E-0\d)$", answer, re.M))) == 6
 

@@ -1,12 +1,10 @@
 #!/bin/sh
-# The guide's survivor.c, unchanged, loses rank 0 after the stations have posted. It must print its answer, or fail.
+# The manual's survivor.c, unchanged, loses rank 0 after the stations have posted. It must print its answer, or fail.
 # usage: guide_no_answer.sh BIN [control]. Rank 0 is killed as it enters MPIX_Comm_agree.
 bin=$(cd "$1" && pwd) call=MPIX_Comm_agree control=$2 work=$(mktemp -d) ok=0
-for guide in "$GUIDE" "$bin/../../docs/guide.md" "$bin/../share/doc/tidelock/docs/guide.md"; do [ -f "$guide" ] && break; done
-[ -f "$guide" ] || { echo "set GUIDE"; exit 2; }
 trap 'rm -rf "$work"' EXIT
 export TIDELOCK_RUN_DIR="$work/run"
-awk -v dir="$work" '/^```/ { file = ""; named = /^```c$/; next } named { file = dir "/" $2; named = 0 } file { print > file }' "$guide"
+cp "$(dirname "$0")"/../../../examples/stations/* "$work" || exit 2
 cd "$work" || exit 2
 cat >fault.c <<END
 #include <signal.h>

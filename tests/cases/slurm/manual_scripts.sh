@@ -1,8 +1,7 @@
 #!/usr/bin/env bash
 # The manual's two batch scripts work, with smaller numbers. The ensemble's first job meets its limit, and submits the one that finishes.
-# The manual is beside $GUIDE, or in this checkout.
 HERE=$(dirname "$(realpath "$0")"); . "$HERE/../lib/lab.sh"; . "$HERE/../lib/slurm_site.sh"
-docs=$(dirname "${GUIDE:-$HERE/../../../docs/guide.md}")
+docs=$HERE/../../../docs
 submit() {
   { echo '#!/bin/sh'; sed -n '/^#SBATCH/,/^```/p' "$docs/$1"; } |
     sed '$d; s/nodes=32/nodes=2/; s/node=128/node=2/; s/-n 128/-n 3/; s/members 30/members 2/; s/timeout [0-9]*/timeout $((SLURM_JOB_ID == 2 ? 2 : 30))/' > script
