@@ -6,7 +6,7 @@ add_executable(tcp_stream tcp_stream.cpp)
 set_target_properties(tcp_stream PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(tcp_stream PRIVATE tidelock_common)
 
-foreach(program aging phases background_saves beside_puts beside_saves saving_teams checkpoints checkpoints_on_disk first_saves hot_mirror large_state overlap reports task_queue team_restarts)
+foreach(program phases background_saves beside_puts beside_saves saving_teams checkpoints checkpoints_on_disk first_saves hot_mirror large_state overlap reports task_queue team_restarts)
   add_executable(${program} ${program}.cpp)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(${program} PRIVATE mpi_abi)
