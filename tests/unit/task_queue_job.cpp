@@ -68,6 +68,7 @@ class Job::Process final : public Host {
         continue;
       }
       job_.now_.checkpoints.insert(task);
+      job_.most_checkpoints_ = std::max(job_.most_checkpoints_, job_.now_.checkpoints.size());
       if (chance(3)) record(static_cast<Task>(job_.random_() % job_.tasks_), {});
       if (chance(4) && taker_.size() > 1) {
         job_.start(team, {taker_.back()}, Client::Past::kSeated);

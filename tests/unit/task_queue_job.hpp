@@ -40,6 +40,7 @@ class Job {
   void run();
   int steps() const { return steps_; }
   int epochs() const { return epochs_; }
+  std::size_t most_checkpoints() const { return most_checkpoints_; }
 
  private:
   class Process;
@@ -83,6 +84,7 @@ class Job {
   int lasts_counted_ = 0;
   int steps_ = 0;
   int epochs_ = 0;
+  std::size_t most_checkpoints_ = 0;
   bool is_over_ = false;
   bool has_had_race_ = false;
   const Process* lock_holder_ = nullptr;

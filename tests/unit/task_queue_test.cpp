@@ -60,5 +60,13 @@ TEST(TaskQueueCost, EachTaskTakesFourEpochs) {
   }
 }
 
+TEST(TaskQueueCost, TheCheckpointsThatDeadTeamsLeaveDoNotPileUp) {
+  Plan plan{.has_teams = true, .tasks = 400};
+  for (int death = 1; death <= 80; ++death) plan.faults[97 * death] = Fault::kDeath;
+  Job job(plan);
+  job.run();
+  EXPECT_LT(job.most_checkpoints(), 20);
+}
+
 }  // namespace
 }  // namespace tidelock::protocol::queue::test

@@ -57,9 +57,10 @@ std::optional<Task> Client::search(const Taker& taker) {
           findings.free, [&](Task task) { return survey.stamp(task).has_value(); });
       if (ready != findings.free.end() &&
           claim(taker, *ready, *survey.stamp(*ready), findings.is_seated)) {
-        if (*ready != layout().last()) return *ready;
-        for (const Task task : survey.to_drop()) host_.begin_drop(task);
-        return kLast;
+        const bool is_last = *ready == layout().last();
+        for (const Task task : is_last ? survey.to_drop() : survey.overdue_drops_for(taker))
+          host_.begin_drop(task);
+        return is_last ? kLast : *ready;
       }
       // A task that is being recorded shows as such only while its stamp is read.
       std::erase_if(stamped, [&](Task task) {
@@ -186,7 +187,7 @@ bool Client::record(Task task, Bytes result, const Taker& holders, bool may_have
   return is_first;
 }
 
-// A drop that is never forgotten is made again by the taker of the last task.
+// A drop that is never forgotten is made again, at the latest by the taker of the last task.
 Epoch Client::forget_drops() {
   Epoch epoch;
   for (const Task task : host_.take_dropped()) {

@@ -92,6 +92,19 @@ std::vector<Task> Survey::to_drop() const {
   return select([](const Masks& masks) { return masks.to_drop & masks.done; });
 }
 
+// A living taker's mark stays until its next task is done, by when each has drawn about twice.
+std::vector<Task> Survey::overdue_drops_for(const Taker& taker) const {
+  constexpr Task kDrawsUntilOverdue = 4;
+  const Task takers = std::max<Task>(std::ssize(seats_) / std::ssize(taker), 1);
+  const Task own = taker.front().seat / std::ssize(taker) % takers;
+  std::vector<Task> tasks = to_drop();
+  std::erase_if(tasks, [&](Task task) {
+    return task % takers != own || task + kDrawsUntilOverdue * takers > header_.drawn ||
+           std::ranges::count(seats_, task, &Seat::task) > 0;
+  });
+  return tasks;
+}
+
 std::vector<Task> Survey::maybe_saved() const {
   return select(
       [](const Masks& masks) { return masks.to_drop | (masks.handed_out & ~masks.done); });

@@ -25,6 +25,8 @@ class Survey {
   const Header& header() const { return header_; }
   std::optional<Stamp> stamp(Task task) const;
   std::vector<Task> to_drop() const;
+  // Its share of those, among the old tasks that nobody holds.
+  std::vector<Task> overdue_drops_for(const Taker& taker) const;
   // Those whose takers may have left a checkpoint.
   std::vector<Task> maybe_saved() const;
   // The first from `start` on, going round.
