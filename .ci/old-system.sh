@@ -20,7 +20,8 @@ case $1 in
       -DCMAKE_CXX_FLAGS_RELEASE=-O1 \
       -DCMAKE_EXE_LINKER_FLAGS="-Wl,--dynamic-linker=$glibc/ld-linux-x86-64.so.2 \
         -Wl,--disable-new-dtags,-rpath,$glibc:$tools/lib,--allow-shlib-undefined"
-    "$tools/bin/cmake" --build build-old --parallel "${JOBS:-$(nproc)}"
+    "$tools/bin/cmake" --build build-old --parallel "${JOBS:-$(nproc)}" --target product \
+      examples/all tests/{contract,fortran,preload}/all {create,memory}.programs
     ;;
   test)
     shift

@@ -20,7 +20,16 @@ check() {
 
 # shellcheck disable=SC2317  # called through check
 clang_tidy() {
-  printf '%s\0' "$@" | xargs -0 -n 1 -P "${JOBS:-$(nproc)}" clang-tidy -p "$build" --quiet 2>&1 |
+  local source=scripts/own_code_only.cc plugin=$build/own_code_only.so
+  local options=(-p "$build" --quiet) headers
+  headers=$(dirname "$(realpath "$(command -v clang-tidy)")")/../include
+  # The plugin only saves time, and needs libclang-dev and llvm-dev.
+  if [[ -d $headers/clang && -d $headers/llvm ]]; then
+    [[ $plugin -nt $source ]] ||
+      c++ -std=c++17 -shared -fPIC -isystem "$headers" "$source" -o "$plugin" || return
+    options+=(--load="$plugin")
+  fi
+  printf '%s\0' "$@" | xargs -0 -n 1 -P "${JOBS:-$(nproc)}" clang-tidy "${options[@]}" 2>&1 |
     sed '/warnings\? generated\.$/d'
 }
 
@@ -30,7 +39,7 @@ mypy_outside_tests() {
     xargs -r /usr/bin/python3 -m mypy --strict --cache-dir "$build/mypy"
 }
 
-check '\.(c|h|cpp|hpp)$' clang-format --dry-run --Werror
+check '\.(c|h|cc|cpp|hpp)$' clang-format --dry-run --Werror
 check '\.py$' /usr/bin/python3 -m black --check --quiet --diff
 check '\.py$' /usr/bin/python3 -m flake8
 check '\.py$' mypy_outside_tests

@@ -7,6 +7,7 @@ add_executable(tidelock tidelock.cpp)
 sources_in(tool_sources report tool)
 target_sources(tidelock PRIVATE ${tool_sources})
 target_link_libraries(tidelock PRIVATE tidelock_launch)
+precompile_headers(tidelock <nlohmann/json.hpp>)
 
 add_executable(mpiexec mpiexec.cpp)
 target_link_libraries(mpiexec PRIVATE tidelock_launch)

@@ -8,6 +8,7 @@ FUZZERS = ["fuzz_datagrams", "fuzz_folders", "fuzz_frames", "fuzz_records"]
 
 
 @pytest.mark.computing
+@pytest.mark.cores(8)
 @pytest.mark.unsanitized  # it makes a sanitized build of its own
 def test_no_input_hurts_an_engine(mpi, tmp_path):
     build = mpi.build / "fuzz"
@@ -20,7 +21,7 @@ def test_no_input_hurts_an_engine(mpi, tmp_path):
     }
     definitions = [f"-D{name}={value}" for name, value in settings.items()]
     mpi.spawn("cmake", "-S", ROOT, "-B", build, "-G", "Ninja", *definitions).wait(timeout=300)
-    mpi.spawn("cmake", "--build", build, "--parallel", 4, "--target", *FUZZERS).wait(timeout=900)
+    mpi.spawn("cmake", "--build", build, "--parallel", 8, "--target", *FUZZERS).wait(timeout=900)
 
     options = ["-seed=1", "-runs=15000", "-max_len=512", "-len_control=0"]
     options.append(f"-artifact_prefix={tmp_path}/")

@@ -5,19 +5,37 @@ import pytest
 from harness.known_issues import KNOWN_ISSUE, require
 
 SHARDS = 8
+# The longest suites. They have one thread and a simulated clock, so load cannot upset them.
+STORIES = "Checkpoint*:Consensus.*:DiskFormat.*:Spares.*:TaskQueue.*:Views.*:WorldsTest.*"
 
 
-@pytest.mark.parametrize("shard", range(SHARDS))
-def test_unit_tests(mpi, shard):
+def run_shard(mpi, choice, shard):
     """Each test has a process and a limit of its own, so it does not matter which share a shard."""
-    program = mpi.program("unit/unit_tests")
-    count = mpi.spawn(program, "--gtest_list_tests").wait().stdout.count("\n  ")
+    command = mpi.program("unit/unit_tests"), f"--gtest_filter={choice}"
+    count = mpi.spawn(*command, "--gtest_list_tests").wait().stdout.count("\n  ")
     assert count > shard
     for index in range(shard, count, SHARDS):
         env = {"GTEST_TOTAL_SHARDS": str(count), "GTEST_SHARD_INDEX": str(index)}
-        mpi.spawn(program, "--gtest_brief=1", env=env).wait(timeout=300)
+        mpi.spawn(*command, "--gtest_brief=1", env=env).wait(timeout=300)
 
 
+@pytest.mark.whole_cores
+@pytest.mark.parametrize("shard", range(SHARDS))
+def test_unit_tests(mpi, shard):
+    run_shard(mpi, f"-{STORIES}", shard)
+
+
+@pytest.mark.computing
+@pytest.mark.cores(1)
+@pytest.mark.parametrize("shard", range(SHARDS))
+def test_stories(mpi, monkeypatch, shard):
+    # Recording each allocation's whole stack doubles a sanitized run.
+    monkeypatch.setenv("ASAN_OPTIONS", "malloc_context_size=2", prepend=":")
+    run_shard(mpi, STORIES, shard)
+
+
+@pytest.mark.computing
+@pytest.mark.cores(1)
 @pytest.mark.unsanitized
 @pytest.mark.parametrize("shard", range(SHARDS))
 def test_checkpoint_stories_with_compressed_copies(mpi, shard):
