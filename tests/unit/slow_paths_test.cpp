@@ -1,6 +1,7 @@
 // When a machine is named for its paths, and when that is withdrawn.
 #include <gtest/gtest.h>
 
+#include "protocol/health/cores.hpp"
 #include "protocol/health/judge.hpp"
 #include "protocol/health/load_test.hpp"
 #include "protocol/health/paths.hpp"
@@ -11,12 +12,13 @@ namespace {
 constexpr Thousandths kOnePacket = 13;  // what a lost heartbeat adds, in a job of three machines
 
 bool is_slow_after(Judge& judge, int periods, Thousandths own, Thousandths typical,
-                   std::uint32_t missed) {
+                   std::uint32_t missed, const CoreReading& cores = {}) {
   const Vitals other{.loss = typical, .loss_on_better_half = typical};
   for (int period = 0; period < periods; ++period) {
     judge.end_period({.own = {.loss = own, .loss_on_better_half = own},
                       .others = {other, other},
-                      .paths = {.quickest = {1}, .missed = missed, .received = 50 - missed}});
+                      .paths = {.quickest = {1}, .missed = missed, .received = 50 - missed},
+                      .is_swamped = cores.is_swamped()});
   }
   return static_cast<bool>(judge.slowness());
 }
@@ -40,6 +42,18 @@ TEST(StrayLossTest, KeepsNoMachineNamed) {
   EXPECT_TRUE(is_slow_after(judge, 6, 200, 0, 5));
   EXPECT_TRUE(is_slow_after(judge, 10, 2 * kOnePacket, 0, 1));
   EXPECT_FALSE(is_slow_after(judge, 4, kOnePacket, 0, 1));
+}
+
+// The first reading is of a real machine that ran eight whole teams of 16, and lost 38%.
+TEST(HeavyLossTest, NamesNoMachineWhoseOwnRanksSwampItsCores) {
+  const auto is_named = [](double used, double waiting) {
+    Judge judge;
+    return is_slow_after(judge, 10, 380, 0, 19,
+                         {.core_count = 2, .used = used, .running = used, .waiting = waiting});
+  };
+  EXPECT_FALSE(is_named(1.7, 52));
+  EXPECT_TRUE(is_named(1.7, 6));
+  EXPECT_TRUE(is_named(0.5, 52));
 }
 
 TEST(StrayLossTest, IsNotMadeOfPacketsThatOvertakeEachOther) {

@@ -28,6 +28,10 @@ struct CoreReading {
   double busy_share() const;  // of its own cores
   // Or else the job has no use for the time that it does not get.
   bool is_held_up() const { return waiting > running && waiting > 0.1; }
+  // By its own ranks, so many of which are ready that the engine seldom gets to read.
+  bool is_swamped() const {
+    return waiting > 10 * running && 2 * used > static_cast<double>(core_count);
+  }
   bool wants_all_cores() const;
 };
 

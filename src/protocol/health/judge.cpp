@@ -129,7 +129,9 @@ Symptom loss(const Evidence& evidence, int lossy_periods) {
   const std::uint32_t by_chance =
       std::max(found.typical == 0 ? 1U : 2U, evidence.paths.received * kLossByChance / 1000);
   const bool is_sure = found.figure >= kClearLoss || lossy_periods >= kPeriodsOfLightLoss;
-  return {found, can_blame_paths(evidence) && evidence.paths.missed > by_chance,
+  // Ranks that keep their cores that busy are not waiting for the network.
+  const bool may_be_paths = can_blame_paths(evidence) && !evidence.is_swamped;
+  return {found, may_be_paths && evidence.paths.missed > by_chance,
           stands_out && is_sure && best.figure >= kLeastLoss / 2,
           evidence.paths.missed > 0 && exceeds(found, kLeastLoss / 2, 2)};
 }

@@ -18,6 +18,7 @@ struct Evidence {
   bool is_crowded = false;    // by short bursts from many machines
   bool moves_copies = false;  // of checkpoints, as a good part of that
   bool is_held_up = false;    // for lack of cores
+  bool is_swamped = false;    // as in CoreReading
   bool failed_load_test = false;
   bool wants_all_cores = false;
   std::optional<std::uint64_t> bytes_to_move;  // see Lag

@@ -98,6 +98,7 @@ Slowness Monitor::end_period(const Surroundings& surroundings) {
                      .is_crowded = surroundings.is_crowded,
                      .moves_copies = copied >= kLeastCopied && 10 * copied >= bytes,
                      .is_held_up = surroundings.cores.is_held_up(),
+                     .is_swamped = surroundings.cores.is_swamped(),
                      .failed_load_test = load_test_.has_failed(now),
                      .wants_all_cores = surroundings.cores.wants_all_cores(),
                      .bytes_to_move = surroundings.bytes_to_move});
