@@ -144,6 +144,7 @@ TEST(Balancer, MovesNothingWhereThatWouldGainNothing) {
     return job.run(600) != 0;
   };
   EXPECT_FALSE(moves_if([](Job& job) { job.slowness[0] = 1.9; }));  // the next would set the pace
+  EXPECT_FALSE(moves_if([](Job& job) { job.slowness[2] = 1.2; }));  // too little to show
   EXPECT_FALSE(moves_if([](Job& job) { job.typical.busy = 700; }));
   EXPECT_FALSE(moves_if([](Job& job) { job.typical.core_count = kSlots; }));
   EXPECT_FALSE(moves_if([](Job& job) { job.typical.offering_ranks = 0; }));

@@ -17,8 +17,8 @@ constexpr Time kStale = 3s;
 constexpr double kSaturated = 0.85;
 constexpr double kIdle = 0.4;
 constexpr double kTypicalBusy = 0.7;
-// The gains are upper bounds, since a team also waits for the network.
-constexpr double kLeastGain = 1.15;
+// The gains are upper bounds, since a team also waits for the network. Smaller ones did not show.
+constexpr double kLeastGain = 1.25;
 constexpr double kNearlyAll = 0.93;  // of the best gain, which is not worth a further machine
 constexpr Time kLeastLost = 4s;     // so that no short burst of other work uses up an empty machine
 constexpr Time kForgotten = 250ms;  // of the time lost, in a second that loses none
