@@ -206,6 +206,15 @@ TEST(CheckpointPacer, GuessesAFirstCostFromAllOfTheMachinesRanks) {
   EXPECT_EQ(pacer.advise(0, offer, 0s), alone);
 }
 
+// There is a loss in 3,600 s, and 8 GB cost 32 s.
+TEST(CheckpointPacer, TakesALargeStateToCostMore) {
+  Pacer pacer(-1s, 0s, [](std::size_t) { return true; });
+  const wire::CheckpointOffer offer{.bytes = 250'000'000};
+  for (Rank rank = 0; rank < 32; ++rank) pacer.advise(rank, offer, 0s);
+  pacer.save_ended(0, true);
+  EXPECT_EQ(std::chrono::round<std::chrono::seconds>(pacer.advise(0, offer, 0s).value()), 480s);
+}
+
 TEST(CheckpointPacer, CountsLossesOnLiveMachines) {
   Pacer pacer(-1s, 0s, [](std::size_t) { return true; });
   pacer.count_machines(16, 0, 0s);

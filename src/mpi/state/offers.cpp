@@ -11,6 +11,7 @@
 #include "mpi/port/account.hpp"
 #include "mpi/port/unhurried.hpp"
 #include "mpi/state/drag.hpp"
+#include "mpi/state/outlook.hpp"
 #include "mpi/state/state_call.hpp"
 #include "mpi/state/stopping.hpp"
 
@@ -22,9 +23,6 @@ using checkpoint::Name;
 using checkpoint::Outcome;
 using checkpoint::Task;
 
-constexpr Time kMeetEvery = 1s;
-// The first few steps may be quicker than the rest, so the stride grows by no more than this.
-constexpr std::int64_t kMostGrowth = 8;
 constexpr std::size_t kMostNames = 64;  // that a communicator remembers
 
 // The stores finish it by themselves. The rank only gives it up if a member fails.
@@ -73,10 +71,11 @@ struct Series {
 struct Offers {
   std::weak_ptr<Comm> comm;
   std::uint64_t machines = 0;
+  double bytes = 0;  // of all members, at the last meeting
   std::list<Series> series;         // the last to have met is first
   Time pause{};                     // of the last save
   Time drag{};                      // likewise
-  Time until_safe{};                // likewise
+  std::optional<Time> until_safe;   // of the last that was done
   std::optional<Series> last_task;  // that was done
   std::optional<OfferedSave> save;  // kept until every member has its result
 };
@@ -94,6 +93,7 @@ struct Vote {
   bool unanimous = true;
   bool is_asked = false;
   bool is_saving = false;
+  double bytes = 0;
 };
 
 Vote combine(const Vote& lower, const Vote& higher) {
@@ -105,7 +105,7 @@ Vote combine(const Vote& lower, const Vote& higher) {
       std::max(lower.interval, higher.interval),
       lower.unanimous && higher.unanimous && lower.name == higher.name && lower.step == higher.step,
       lower.is_asked || higher.is_asked,
-      lower.is_saving || higher.is_saving};
+      lower.is_saving || higher.is_saving, lower.bytes + higher.bytes};
 }
 
 Series* find_series(const Comm& comm, const char* name) {
@@ -137,7 +137,7 @@ Series& bring_to_front(Offers& offers, const Name& name, std::int64_t step, Time
     all.splice(all.begin(), all, found);
   } else {
     all.push_front({.name = name,
-                    .met_at = now - kMeetEvery,
+                    .met_at = now - kLongestGap,
                     .saved_at = now,
                     .first_step = step,
                     .began_at = now});
@@ -148,18 +148,17 @@ Series& bring_to_front(Offers& offers, const Name& name, std::int64_t step, Time
 }
 
 // A task is taken to end at the same step as the last of its queue, until it has passed that.
-std::int64_t useful_ns(const Offers& offers, const Series& series, Time now) {
+std::optional<double> to_come(const Offers& offers, const Series& series) {
   const auto queue_of = [](const Name& name) {
     return name.text().substr(0, name.text().rfind('/'));
   };
   const std::optional<Series>& last = offers.last_task;
   if (!last || queue_of(last->name) != queue_of(series.name) || series.step > last->step ||
       series.step <= series.first_step) {
-    return -1;
+    return std::nullopt;
   }
-  const auto left = (now - series.began_at) * static_cast<double>(last->step - series.step) /
-                    static_cast<double>(series.step - series.first_step);
-  return static_cast<std::int64_t>(std::clamp((left - offers.until_safe).count(), 0.0, 1e18));
+  return static_cast<double>(last->step - series.step) /
+         static_cast<double>(series.step - series.first_step);
 }
 
 // Returns false if some machine needs its memory for another group's save. Unless this one is
@@ -199,12 +198,15 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
   Offers& offers = offers_on(comm);
   Series& series = bring_to_front(offers, checkpoint::checked_name(name), step, now);
   series.left = 1;  // so that an error comes again
-  if (offers.save && offers.save->name() == series.name) offers.until_safe = now - series.saved_at;
+  if (offers.save && offers.save->name() == series.name && !offers.save->is_under_way())
+    offers.until_safe = now - series.saved_at;
+  const Outlook outlook{now - series.began_at, to_come(offers, series), offers.until_safe,
+                        offers.bytes / static_cast<double>(offers.machines)};
   const wire::CheckpointOffer offer{.bytes = protected_bytes(),
                                     .pause_ns = offers.pause.count(),
                                     .machines = offers.machines,
                                     .drag_ns = offers.drag.count(),
-                                    .useful_ns = useful_ns(offers, series, now)};
+                                    .useful_ns = outlook.useful().count()};
   std::optional<port::Unhurried> unhurried(std::in_place);
   const Time advice(
       CheckpointCall(
@@ -217,10 +219,11 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
   const Vote vote = collective::allreduce_value(
       comm,
       Vote{series.name, step, now - series.met_at, now - series.saved_at, advice, true, advice < 0s,
-           offers.save && offers.save->is_under_way()},
+           offers.save && offers.save->is_under_way(), static_cast<double>(offer.bytes)},
       combine);
   unhurried.reset();
   if (!vote.unanimous) throw Error(MPI_ERR_ARG, "the ranks offered different names or steps");
+  offers.bytes = vote.bytes;
   if (!vote.is_saving) offers.save.reset();
   offers.drag =
       series.drag.note(vote.since_meeting, series.stride, vote.is_saving || series.is_put_off)
@@ -232,10 +235,7 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
   const bool is_due = vote.is_asked || vote.since_save + period / 2 >= vote.interval;
   series.is_put_off = is_due && !vote.is_saving && !save_in_turn(comm, offers, offer, vote);
   if (is_due && !vote.is_saving && !series.is_put_off) series.saved_at = now;
-  const double growth =
-      std::chrono::duration<double>(period) / std::max<Time>(vote.since_meeting, 1ns);
-  const auto stride = static_cast<double>(series.stride) * std::min<double>(growth, kMostGrowth);
-  series.left = series.stride = std::max<std::int64_t>(static_cast<std::int64_t>(stride), 1);
+  series.left = series.stride = next_stride(series.stride, vote.since_meeting, vote.is_asked ? kMeetEvery : vote.interval);
   series.met_at = read_clock();
 }
 
