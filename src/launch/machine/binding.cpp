@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/format.hpp"
+#include "engine/workers/rounds.hpp"
 
 namespace tidelock::launch {
 
@@ -37,6 +38,7 @@ Binding::Binding(const Plan& plan, MachineId machine)
   for (const Processors& unit : units_) {
     for (const int processor : unit) threads_.push_back({processor});
   }
+  if (automatic_ && plan.has_teams() && !plan.on_loopback()) pools_ = processors_by("numa");
   if (units_per_rank_ > units_.size()) {
     throw UserError(formatted("each rank is to be bound to {} {}s, but this host offers {}",
                               units_per_rank_, plan.bind_to, units_.size()));
@@ -68,6 +70,17 @@ Processors Binding::processors_for(SlotId slot, std::size_t threads) const {
     share.insert(share.end(), units[unit].begin(), units[unit].end());
   }
   return threads <= share.size() ? share : Processors{};
+}
+
+// A team goes at the pace of its slowest core, unless the kernel can move ranks away from that.
+// Cores that run in rounds keep theirs. See journal/full-calm.md.
+Processors Binding::pool_for(SlotId slot) const {
+  const std::size_t ranks = pools_.empty() ? 0 : shares_.at(number_of(slot)).among;
+  if (ranks <= threads_.size() || ranks >= engine::Rounds::kLeastRanks * threads_.size()) return {};
+  const int own = processors_for(slot, 0).front();
+  const auto pool =
+      std::ranges::find_if(pools_, [&](const auto& each) { return std::ranges::count(each, own); });
+  return pool != pools_.end() ? *pool : Processors{};
 }
 
 }  // namespace tidelock::launch

@@ -12,6 +12,8 @@ class Binding {
 
   // For a rank that is to run `threads` threads. Empty if it is not bound.
   Processors processors_for(SlotId slot, std::size_t threads) const;
+  // Where that rank may run, if it shares more processors with others. Its worker stays behind.
+  Processors pool_for(SlotId slot) const;
 
  private:
   // One of the machine's slots among those of its host, which other machines may share.
@@ -25,6 +27,7 @@ class Binding {
   std::vector<Share> shares_;  // by slot
   std::vector<Processors> units_;
   std::vector<Processors> threads_;  // of those, side by side
+  std::vector<Processors> pools_;    // the NUMA nodes, if ranks may share them
 };
 
 }  // namespace tidelock::launch

@@ -107,6 +107,7 @@ RankSpec specify_rank(const Plan& plan, const Binding& binding, Rank rank, Place
                       std::shared_ptr<const Executable> executable) {
   RankSpec spec{.rank = rank, .executable = std::move(executable)};
   spec.processors = binding.processors_for(place.slot, spec.executable->threads);
+  spec.pool = binding.pool_for(place.slot);
   if (plan.remote.by_srun && !plan.hosts[place.machine].local) {
     spec.settings = slurm::rank_settings(plan, spec.executable->variables, rank, place);
   }

@@ -23,6 +23,7 @@ struct RankSpec {
   std::shared_ptr<const Executable> executable;
   Strings settings;       // NAME=VALUE, on top of the executable's
   Processors processors;  // empty if it is not bound
+  Processors pool;        // if any, it runs on these, and only its worker on `processors`
   Fd input;               // empty for /dev/null
   Fd output;
   Fd errors;

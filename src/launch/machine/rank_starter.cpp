@@ -128,7 +128,8 @@ class RankStarter::Queue : public std::enable_shared_from_this<Queue> {
     dup2(spec.output.get(), STDOUT_FILENO);
     dup2(spec.errors.get(), STDERR_FILENO);
     for (const auto& [number, copy] : inherited_) dup2(copy.get(), number);
-    bind_thread(spec.processors.empty() ? kAllProcessors : spec.processors);
+    const Processors& processors = spec.pool.empty() ? spec.processors : spec.pool;
+    bind_thread(processors.empty() ? kAllProcessors : processors);
     volunteer_for_oom();
     restore_descriptor_limit();
     std::signal(SIGPIPE, SIG_DFL);

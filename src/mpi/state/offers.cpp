@@ -71,7 +71,7 @@ struct Series {
 struct Offers {
   std::weak_ptr<Comm> comm;
   std::uint64_t machines = 0;
-  double bytes = 0;  // of all members, at the last meeting
+  double bytes = 0;                 // of all members, at the last meeting
   std::list<Series> series;         // the last to have met is first
   Time pause{};                     // of the last save
   Time drag{};                      // likewise
@@ -105,7 +105,8 @@ Vote combine(const Vote& lower, const Vote& higher) {
       std::max(lower.interval, higher.interval),
       lower.unanimous && higher.unanimous && lower.name == higher.name && lower.step == higher.step,
       lower.is_asked || higher.is_asked,
-      lower.is_saving || higher.is_saving, lower.bytes + higher.bytes};
+      lower.is_saving || higher.is_saving,
+      lower.bytes + higher.bytes};
 }
 
 Series* find_series(const Comm& comm, const char* name) {
@@ -235,7 +236,8 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
   const bool is_due = vote.is_asked || vote.since_save + period / 2 >= vote.interval;
   series.is_put_off = is_due && !vote.is_saving && !save_in_turn(comm, offers, offer, vote);
   if (is_due && !vote.is_saving && !series.is_put_off) series.saved_at = now;
-  series.left = series.stride = next_stride(series.stride, vote.since_meeting, vote.is_asked ? kMeetEvery : vote.interval);
+  series.left = series.stride =
+      next_stride(series.stride, vote.since_meeting, vote.is_asked ? kMeetEvery : vote.interval);
   series.met_at = read_clock();
 }
 

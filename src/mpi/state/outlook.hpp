@@ -20,7 +20,8 @@ inline std::int64_t next_stride(std::int64_t stride, Time spent, Time longest) {
   const auto offers_in = [&](std::chrono::duration<double> time) {
     return static_cast<double>(stride) * std::min(time / std::max<Time>(spent, 1ns), kMostGrowth);
   };
-  const double next = std::min(offers_in(kMeetEvery) + 2, offers_in(std::min(longest, kLongestGap)));
+  const double next =
+      std::min(offers_in(kMeetEvery) + 2, offers_in(std::min(longest, kLongestGap)));
   return std::max<std::int64_t>(static_cast<std::int64_t>(next), 1);
 }
 

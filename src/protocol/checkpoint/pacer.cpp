@@ -32,7 +32,7 @@ constexpr Time kNever = 1000h;
 constexpr std::int64_t kHugeState = 64 << 20;
 // The cost of a first save is guessed.
 constexpr Seconds kPerSave = 2ms;
-constexpr double kBytesPerSecond = 500e6;       // half of that for large states
+constexpr double kBytesPerSecond = 500e6;      // half of that for large states
 constexpr double kLargeBytesPerSecond = 60e6;  // for the rest of a large state
 
 // Most of a large state's cost is in its transfers, which slow the group down and their receivers
@@ -42,8 +42,9 @@ Seconds cost_of(const wire::CheckpointOffer& offer, Time work, std::uint64_t all
   const bool is_large = offer.bytes >= kLargeSegment;
   const auto rest = static_cast<double>(is_large ? offer.bytes - kLargeSegment : 0);
   const Seconds guess =
-      kPerSave + Seconds(std::max(static_cast<double>(all_bytes) * (is_large ? 2 : 1) / kBytesPerSecond,
-                                  rest / kLargeBytesPerSecond));
+      kPerSave +
+      Seconds(std::max(static_cast<double>(all_bytes) * (is_large ? 2 : 1) / kBytesPerSecond,
+                       rest / kLargeBytesPerSecond));
   if (offer.pause_ns <= 0) return guess;
   const Seconds measured =
       Time(offer.pause_ns) +
