@@ -35,7 +35,8 @@ TASK_LAST = -2
 if not MPI.Get_library_version().startswith("Tidelock"):
     raise ImportError("mpi4py is running on another MPI library than Tidelock")
 
-# A look-up in mpi4py's extension also searches the MPI library that it loaded.
+# A look-up in mpi4py's extension also searches the MPI library that it loaded. That is slow, and
+# only attributes remember its result.
 _library = ctypes.CDLL(MPI.__file__)
 
 
@@ -109,7 +110,8 @@ def _plain(argument: object) -> object:
 
 def _call(name: str, owner: "MPI.Win | MPI.Comm", *arguments: object) -> None:
     kind = "Win" if isinstance(owner, MPI.Win) else "Comm"
-    _check(_library[f"MPIX_{kind}_{name}"](ctypes.c_void_p(owner.py2f()), *map(_plain, arguments)))
+    function = getattr(_library, f"MPIX_{kind}_{name}")
+    _check(function(ctypes.c_void_p(owner.py2f()), *map(_plain, arguments)))
 
 
 def _integer(name: str, owner: "MPI.Win | MPI.Comm", *arguments: object) -> int:
@@ -262,7 +264,7 @@ def open_window(
     """Opens the job's mirrored window of that name, and makes it or grows it if need be."""
     handle = ctypes.c_ssize_t()
     arguments = _count(size), _clamped(disp_unit, 32), ctypes.c_void_p(info.py2f())
-    _check(_library["MPIX_Win_open"](_name(name), *arguments, ctypes.byref(handle)))
+    _check(_library.MPIX_Win_open(_name(name), *arguments, ctypes.byref(handle)))
     win = MPI.Win.f2py(handle.value)
     win.Set_errhandler(MPI.ERRORS_RETURN)  # as mpi4py does for the windows that it makes
     return win
@@ -273,7 +275,7 @@ _protected: dict[bytes, memoryview] = {}
 
 
 def _state(name: str, *arguments: object) -> None:
-    _check(_library[f"MPIX_State_{name}"](*arguments))
+    _check(getattr(_library, f"MPIX_State_{name}")(*arguments))
 
 
 def _handle(owner: "MPI.Comm | MPI.Datatype") -> ctypes.c_void_p:
@@ -307,7 +309,7 @@ def state_restore(comm: MPI.Comm, name: str) -> int:
 
 def state_offer(comm: MPI.Comm, name: str, step: int) -> None:
     """Says that the state is whole at this step, so that Tidelock may save it. Collective."""
-    _state("offer", _handle(comm), _name(name), ctypes.c_int64(step))
+    _check(_library.MPIX_State_offer(_handle(comm), _name(name), ctypes.c_int64(step)))
 
 
 def state_save(comm: MPI.Comm, name: str, step: int) -> None:
@@ -367,9 +369,9 @@ def task_result(name: str, task: int) -> "bytes | None":
 
 def drop_checkpoint(name: str) -> None:
     """Frees the checkpoint of that name, if there is one."""
-    _check(_library["MPIX_Checkpoint_drop"](_name(name)))
+    _check(_library.MPIX_Checkpoint_drop(_name(name)))
 
 
 def sync_checkpoint(name: str) -> None:
     """Waits until every finished save of that name is in the job's checkpoint folder."""
-    _check(_library["MPIX_Checkpoint_sync"](_name(name)))
+    _check(_library.MPIX_Checkpoint_sync(_name(name)))

@@ -9,6 +9,7 @@
 #include "mpi/port/account.hpp"
 #include "mpi/port/news.hpp"
 #include "mpi/port/port.hpp"
+#include "mpi/port/python_owner.hpp"
 #include "mpi/port/threads.hpp"
 #include "mpi/queue/standings.hpp"
 #include "mpi/rma/mirrored.hpp"
@@ -113,6 +114,8 @@ bool WindowHost::revise(const std::function<Epoch(const Header&)>& plan) {
 }
 
 bool WindowHost::try_locked(const std::function<void()>& body) {
+  // Or each read would search Python's objects for its buffer, as if mpi4py had made it.
+  port::python::caller = nullptr;
   const auto run_epoch = [&](const std::function<void()>& inside) {
     api::Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, win_);
     try {
