@@ -15,12 +15,13 @@ inline constexpr const char* kInitialErrhandlerVariable = "TIDELOCK_INITIAL_ERRH
 struct [[nodiscard]] HandlerCall {
   int run() const;  // returns the code for the program
 
-  MPI_Comm_errhandler_function* on_comm = nullptr;
-  MPI_Win_errhandler_function* on_win = nullptr;
-  MPI_File_errhandler_function* on_file = nullptr;
-  std::uintptr_t owner = 0;
-  int argument = MPI_SUCCESS;
-  int result = MPI_SUCCESS;
+  // No defaults, which every call would store although only a failed one reads them.
+  MPI_Comm_errhandler_function* on_comm;
+  MPI_Win_errhandler_function* on_win;
+  MPI_File_errhandler_function* on_file;
+  std::uintptr_t owner;
+  int argument;
+  int result;
 };
 
 // Each ends the job, or returns the call of the object's handler. They are defined beside the

@@ -137,13 +137,18 @@ void note_failure_noticed();     // the program got an MPIX_ error or called an 
 void enable_threads();
 class Entry {
  public:
-  Entry() {
+  Entry() : is_nested_(is_inside) {
+    is_inside = true;
     // Another thread's MPI_Initialized may have ended the count, after the deputy's last work.
-    if (depth++ == 0 && are_counted.load(std::memory_order_acquire)) enter();
+    if (are_counted.load(std::memory_order_acquire)) [[unlikely]] {
+      if (!is_nested_) enter();
+    }
   }
   ~Entry() {
-    if (depth == 1 && is_counted) leave();
-    --depth;
+    if (is_counted) [[unlikely]] {
+      if (!is_nested_) leave();
+    }
+    is_inside = is_nested_;
   }
   Entry(const Entry&) = delete;
   Entry& operator=(const Entry&) = delete;
@@ -154,10 +159,10 @@ class Entry {
   static void note_fork() { are_counted = is_counted = threaded = false; }
 
   static inline bool threaded = false;
-  [[gnu::tls_model("initial-exec")]] static inline thread_local int depth = 0;
 
  private:
   friend void enable_threads();
+  friend void shut_out_other_threads();
   friend class Absence;
   friend class BetweenCalls;
 
@@ -166,6 +171,9 @@ class Entry {
 
   static inline std::atomic<bool> are_counted = false;
   [[gnu::tls_model("initial-exec")]] static inline thread_local bool is_counted = false;
+  [[gnu::tls_model("initial-exec")]] static inline thread_local bool is_inside = false;
+
+  const bool is_nested_;
 };
 
 }  // namespace tidelock::mpi::port

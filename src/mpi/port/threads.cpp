@@ -50,7 +50,7 @@ void enable_threads() { Entry::are_counted = Entry::threaded = true; }
 
 void shut_out_other_threads() {
   is_closed = has_closed = true;
-  if (Entry::threaded && std::exchange(Entry::depth, 0) > 0) library.unlock();
+  if (Entry::threaded && std::exchange(Entry::is_inside, false)) library.unlock();
 }
 
 bool has_other_threads() {
@@ -68,7 +68,7 @@ void Entry::enter() {
 }
 
 void Entry::count_calls() {
-  if (threaded || depth == 0) return;
+  if (threaded || !is_inside) return;
   if (!is_counted) enter();
   are_counted = true;  // also if the count ended while this call was entering
 }
@@ -99,14 +99,14 @@ void BetweenCalls::end() {
   if (std::exchange(has_lock_, false)) library.unlock();
 }
 
-Absence::Absence() : depth_(Entry::threaded ? std::exchange(Entry::depth, 0) : 0) {
-  if (depth_ > 0) library.unlock();
+Absence::Absence() : had_lock_(Entry::threaded && std::exchange(Entry::is_inside, false)) {
+  if (had_lock_) library.unlock();
 }
 
 Absence::~Absence() {
-  if (depth_ == 0) return;
+  if (!had_lock_) return;
   lock_library();
-  Entry::depth = depth_;
+  Entry::is_inside = true;
   Entry::is_counted = Entry::threaded;  // a call within this one has cleared it
 }
 

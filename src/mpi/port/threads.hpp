@@ -12,7 +12,7 @@ class Absence {
   Absence& operator=(const Absence&) = delete;
 
  private:
-  int depth_ = 0;
+  bool had_lock_;
 };
 
 // The deputy's turn. It is true if it has the lock, and no thread is in a call or can begin one.

@@ -5,7 +5,6 @@
 #include <boost/scope_exit.hpp>
 
 #include "mpi/port/news.hpp"
-#include "mpi/rma/intent.hpp"
 
 namespace tidelock::mpi::rma {
 namespace {
@@ -179,10 +178,6 @@ void Access::close() {
 void Access::note_begun_unlock() {
   has_begun_unlock_ = true;
   if (epoch.is_over()) leave_intent();
-}
-
-void Access::leave_intent() {
-  if (intent != nullptr) std::exchange(intent, nullptr)->leave();
 }
 
 void Access::let_records_arrive() {

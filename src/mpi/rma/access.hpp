@@ -10,14 +10,13 @@
 #include "mpi/message/request.hpp"
 #include "mpi/port/waiting.hpp"
 #include "mpi/port/watch.hpp"
+#include "mpi/rma/intent.hpp"
 #include "mpi/rma/local_gate.hpp"
 #include "protocol/origin/origin_epoch.hpp"
 #include "protocol/timing.hpp"
 #include "wire/ranges.hpp"
 
 namespace tidelock::mpi::rma {
-
-class Intent;
 
 struct CountedReport {
   wire::ReportId id = 0;
@@ -109,7 +108,9 @@ class Access {
   // The program has begun the unlock. Once that is over, the epoch needs no intent.
   void note_begun_unlock();
   bool has_begun_unlock() const { return has_begun_unlock_; }
-  void leave_intent();
+  void leave_intent() {
+    if (intent != nullptr) std::exchange(intent, nullptr)->leave();
+  }
   // Returns once nothing that the epoch has issued can still land. It gives up a place in a queue.
   void let_records_arrive();
   bool is_open() const { return epoch.is_open(); }

@@ -41,8 +41,12 @@ void Window::prepare(Access& access) const {
 
 void Window::close(Access& access) {
   access.close();
-  const auto place = std::find(opened.rbegin(), opened.rend(), &access);
-  if (place != opened.rend()) opened.erase(std::next(place).base());
+  if (!opened.empty() && opened.back() == &access) [[likely]] {
+    opened.pop_back();
+  } else if (const auto place = std::find(opened.rbegin(), opened.rend(), &access);
+             place != opened.rend()) {
+    opened.erase(std::next(place).base());
+  }
   access.leave_intent();
   if (opened.empty()) phase = Phase::kIdle;
 }
