@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "base/format.hpp"
 #include "launch/system/files.hpp"
 
@@ -16,6 +18,22 @@ namespace {
 namespace fs = std::filesystem;
 
 bool is_unattended(const Fd& file) { return flock(file.get(), LOCK_EX | LOCK_NB) == 0; }
+
+// Each join has the note written over, since the job's processes hold this very file. One that is
+// unreadable and not fresh is another release's.
+std::optional<JobNote> read_note(const Fd& file, const fs::path& path) {
+  constexpr Time kLongestWrite = 2s;
+  for (;; std::this_thread::sleep_for(1ms)) {
+    try {
+      lseek(file.get(), 0, SEEK_SET);
+      return Json::from_msgpack(read_to_end(file.get()), false).get<JobNote>();
+    } catch (const Json::exception&) {
+      std::error_code gone;
+      const auto written = fs::last_write_time(path, gone);
+      if (gone || abs(decltype(written)::clock::now() - written) > kLongestWrite) return {};
+    }
+  }
+}
 
 }  // namespace
 
@@ -61,12 +79,9 @@ std::vector<JobNote> list_job_notes() {
     if (entry.path().extension() != ".job") continue;
     const Fd file(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
     if (!file) continue;
-    JobNote note;
-    try {
-      note = Json::from_msgpack(read_to_end(file.get()), false);
-    } catch (const Json::exception&) {
-      continue;  // it is being written, or another release wrote it
-    }
+    std::optional<JobNote> found = read_note(file, entry.path());
+    if (!found) continue;
+    JobNote& note = *found;
     note.path = entry.path();
     note.attended = !is_unattended(file);
     if (note.attended || !note.runs_here) {
