@@ -1,7 +1,6 @@
 // The launcher's agents: how they are started, and its link to each.
 #pragma once
 
-#include <deque>
 #include <list>
 #include <set>
 
@@ -21,7 +20,7 @@ class Agents {
     std::uint64_t received = 0;  // the number of its latest message of output or events
     std::uint64_t acknowledged = 0;
     // For each message in between, its number and where it ends in all that is to be written.
-    std::deque<std::pair<std::uint64_t, std::uint64_t>> unwritten;
+    std::list<std::pair<std::uint64_t, std::uint64_t>> unwritten;
     bool awaits_release = false;
     bool hung_up = false;
     bool spool_told = false;

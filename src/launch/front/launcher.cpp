@@ -335,6 +335,10 @@ class Launcher {
     const bool runs_here = std::ranges::all_of(plan_.hosts, &Host::local) || plan_.self;
     Plan whole = plan_;
     if (!plan_.self) std::ranges::copy(other_hosts_.hosts(), std::back_inserter(whole.hosts));
+    // The first hosts stay, since their places are their numbers.
+    std::erase_if(whole.hosts, [this](const Host& host) {
+      return host.is_added() && result_.is_outlived(std::to_string(host.added_as));
+    });
     registration_ = std::make_unique<Registration>(whole, runs_here, true);
   }
 
