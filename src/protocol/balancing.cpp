@@ -41,6 +41,7 @@ Load Machine::measure_load(const health::CoreReading& cores) {
 void Machine::balance(const health::CoreReading& cores) {
   if (cores.cores == 0) return;
   const Load load = measure_load(cores_used_.widen(cores));
+  run_errands();  // in a large job, some load has nearly always come while the cores were read
   const auto offers = ask_membership(std::mem_fn(&Membership::offers));
   const auto has_room = [](const MachineOffer& offer) { return !offer.free.empty(); };
   if (std::ranges::none_of(offers, has_room)) return;
