@@ -164,7 +164,7 @@ TEST(CheckpointPacer, SavesMoreOftenAfterLossesAndLessOftenIfThatCostsMore) {
   EXPECT_EQ(seconds(1s, 16), 91);
   EXPECT_EQ(seconds(1s, 4), 182);
   EXPECT_EQ(seconds(100s, 1), 600);
-  pacer.count_machines(16, 12, 500s);
+  for (int lost = 1; lost <= 12; ++lost) pacer.count_machines(16, lost, lost * 40s);
   EXPECT_EQ(seconds(1s, 16), 10);
   pacer.save_began(0);
   pacer.note_work(0, 3s);
@@ -226,11 +226,19 @@ TEST(CheckpointPacer, CountsLossesOnLiveMachines) {
   EXPECT_EQ(seconds_advised(pacer, 540s), 10);
 }
 
+TEST(CheckpointPacer, TakesNeighboursThatAreLostTogetherForOneWiderLoss) {
+  Pacer pacer(-1s, 0s, [](std::size_t) { return true; });
+  for (int lost = 1; lost <= 17; ++lost) pacer.count_machines(96, lost, 100s + lost * 200ms);
+  // That strikes a third of the groups of 16, and 17 of 96 that lie on one machine.
+  EXPECT_EQ(seconds_advised(pacer, 540s), 60);
+  EXPECT_EQ(pacer.advise(0, {0, Time(1s).count(), 1}, 540s).value() / 1s, 82);
+}
+
 TEST(CheckpointPacer, DoesNotTakeAnOldJobsLossesForThoseOfItsOwnShortLife) {
   Pacer pacer(-1s, 7000s, [](std::size_t) { return true; });
   pacer.count_machines(16, 100, 7001s);
   EXPECT_EQ(seconds_advised(pacer, 7012s), 12);
-  pacer.count_machines(16, 111, 7500s);
+  for (int more = 1; more <= 11; ++more) pacer.count_machines(16, 100 + more, 7020s + more * 40s);
   EXPECT_EQ(seconds_advised(pacer, 7540s), 10);
 }
 

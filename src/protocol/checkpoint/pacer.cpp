@@ -58,8 +58,12 @@ Seconds cost_of(const wire::CheckpointOffer& offer, Time work, std::uint64_t all
 void Pacer::count_machines(std::size_t live, std::size_t lost, Time now) {
   const std::lock_guard lock(mutex_);
   live_ = std::max<std::size_t>(live, 1);
+  if (lost <= lost_) return;
   lost_ = lost;
-  if (now - began_ < kCatchUp) lost_at_first_ = lost;
+  if (std::exchange(machine_lost_at_, now) + kTogether <= now) ++outages_;
+  if (now - began_ >= kCatchUp) return;
+  lost_before_ = lost - 1;
+  outages_ = 1;
 }
 
 void Pacer::note_setback(double share, Time now) {
@@ -123,9 +127,11 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
   const Seconds age = now - began_;
   const double exposure = static_cast<double>(std::clamp<std::size_t>(offer.machines, 1, live_)) /
                           static_cast<double>(live_);
-  const std::size_t lost =
-      lost_ - lost_at_first_ + std::min<std::size_t>(lost_at_first_, 1) + ranks_lost_;
-  const double strikes = static_cast<double>(lost) * exposure + setbacks_;
+  // Machines that are lost together are mostly neighbours, as a group's are. So each further one
+  // adds only the chance of a single machine.
+  const auto further = static_cast<double>(lost_ - lost_before_ - outages_);
+  const double strikes = static_cast<double>(outages_ + ranks_lost_) * exposure +
+                         further / static_cast<double>(live_) + setbacks_;
   const Seconds between_losses =
       1 / std::max(strikes / (age + kHeadStart).count(), exposure / (age + kCalmBefore).count()) *
       1s;

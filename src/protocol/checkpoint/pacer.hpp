@@ -117,7 +117,9 @@ class Pacer {
   bool is_over_ = false;
   std::size_t live_ = 1;
   std::size_t lost_ = 0;
-  std::size_t lost_at_first_ = 0;
+  std::size_t lost_before_ = 0;  // it joined, which do not count
+  std::size_t outages_ = 0;      // losses of one machine, or of several together
+  Time machine_lost_at_ = Time::min();
   std::size_t ranks_lost_ = 0;
   Time rank_lost_at_ = Time::min();
   double setbacks_ = 0;
