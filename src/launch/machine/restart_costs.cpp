@@ -36,6 +36,7 @@ std::int64_t steps_between(std::int64_t from, std::int64_t to) {
 
 void Standing::update(const wire::TimeAccount& account, Time now) {
   if (account.opened_at.load() == Time{}) return;
+  if (account.use == wire::Use::kRecovering) recovering_at = now;
   const std::optional<Mark> mark = read_mark(account.saved, now);
   const std::string its_name(wire::CheckpointName(account.name).text());
   const bool is_news = mark && (!saved || saved->noted_at < mark->noted_at);
@@ -107,7 +108,8 @@ void RestartCosts::look_at(WorldId world, const Standing& standing, Time now) {
   const bool knows_all =
       standing.restored && (attempt.last.value().standing ||
                             standing.stepped_at - standing.restored->noted_at >= kUntilPaceShows);
-  if (knows_all || now - attempt.started >= kLongestUntilRestore) tell(attempt, standing, now);
+  const Time quiet_for = now - std::max(attempt.started, standing.recovering_at);
+  if (knows_all || quiet_for >= kLongestUntilRestore) tell(attempt, standing, now);
 }
 
 std::optional<Time> RestartCosts::predecessor_ended(WorldId world) const {
