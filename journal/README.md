@@ -118,7 +118,9 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [full-storm](full-storm.md) | 4,096 ranks of 256 MiB on real machines, while one is lost every minute |
 | [moving-teams](moving-teams.md) | Moving teams off a machine that is not sick, but sets their pace |
 | [restart-phases](restart-phases.md) | Where the restart of a pod goes on real machines, and why fuller views did not shorten it |
+| [pacing-short-tasks](pacing-short-tasks.md) | What a dense save really costs, and why no other interval gains a point |
 | [spreading-teams](spreading-teams.md) | Giving half of a crowded machine's teams to an empty one, during a run and at its end |
+| [moves-that-pay](moves-that-pay.md) | What each move gained at full size, and why moves came late |
 | [storm](storm.md) | 16,384 ranks on real machines, while one is lost every minute |
 | [ensemble-that-heals](ensemble-that-heals.md) | How it outlives its ranks and its job, and measures goodput |
 | [ensemble-at-scale](ensemble-at-scale.md) | Its waits, queues and greatest possible speed |

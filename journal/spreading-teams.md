@@ -34,7 +34,7 @@ For a slow processor, the ranks of one machine burned as much time again as each
 The runs without moves are the same two in the first three rows. A run of 1,000 steps, in which no move seemed to pay, took 1.30 times its limit. **The target of 1.2 is missed.**
 
 A moved team lost 2 to 6 s of steps, which it made while its save became safe, and stood still for 1 to 3 s. In the first run that was 4 to 8 s. The rule expects 9 s in all.
-The two moves among the machines as they came were barely worth making by the rule, and were made after 107 and 122 s. The pod's other machines then became 15 to 25% busier, but the run ended 70 to 90 s later, with no gain that we could measure. The least gain was first 25%, and is now 15%. We have not shown that to be better.
+The two moves among the machines as they came were barely worth making by the rule, and were made after 107 and 122 s. The pod's other machines then became 15 to 25% busier, but the run ended 70 to 90 s later, with no gain that we could measure. The least gain was first 25%, then 15%, and [is 25% again](moves-that-pay.md).
 
 ## What the runs corrected
 
@@ -52,4 +52,4 @@ We did not let a team give up its save on a machine that is stopped most of the 
 - **The pods' own bounds differ,** by 28 against 37 steps a second, and the limit adds them up. The slower pod ran within 1.10 to 1.22 of its own bound. Its machines had no single straggler: their loads fell evenly from 99% to 50%, so two spares gain about 15%. Only swapping machines between busy pods could even that out.
 - The teams of a pod end up to 20 s apart, and its machines are not empty before the last has.
 - Teams that have cores to themselves are not spread, nor those that lie side by side on different cores of a machine.
-- The dense job has not run with these moves, and the simulator, whose ranks offer no saves, does not run them.
+- The simulator, whose ranks offer no saves, does not run these moves.
