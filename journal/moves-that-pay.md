@@ -22,7 +22,7 @@ The other 64 teams left a machine that lost 12% of its packets, while the hyperv
 ## The moves came too late, and in a storm not at all
 
 We replayed the recorded loads through the rule. It fired after 16, 22 and 26 s, where the real moves came after 36, 62 and 78.
-In the storm on the same machines, the first row's machine was never relieved, and its pod did 430 steps a second throughout. That is 6 points of the calm rate, and so most of what that storm's table left unexplained.
+In the storm on the same machines, the first row's machine was never relieved, and its pod did 430 steps a second throughout. Relief is worth 6% of the whole job's rate there. The calm run had it for half of its time, so by arithmetic that made about 3 of the storm's lost points. There was also no room from the 45th second to the 106th.
 
 The leader plans only when it has no news waiting, and each machine's load is such news. Reading the cores of 128 ranks takes long enough for one to come. With 18 machines, 21 plans of 96 were skipped, and with 138 that would be seven of eight. The leader now takes its news just before (`3ab7ffcc`), and none of the 96 would have been skipped.
 No test has that, since it needs a second thread and many machines.
