@@ -33,8 +33,8 @@ endfunction()
 
 # A compiler cache could reuse nothing that was built with a precompiled header.
 function(precompile_headers target)
-  if(NOT CMAKE_CXX_COMPILER_LAUNCHER)
-    target_precompile_headers(${target} PRIVATE
+  if(NOT CMAKE_CXX_COMPILER_LAUNCHER AND NOT CMAKE_DISABLE_PRECOMPILE_HEADERS)
+    target_precompile_headers(${target} PRIVATE ${OLD_GLIBC_HEADER}
       ${PROJECT_SOURCE_DIR}/src/base/common_headers.hpp ${ARGN})
   endif()
 endfunction()

@@ -10,6 +10,8 @@ TIMES ?= 10
 DELAY_SEED ?= 1
 SINCE ?= main
 SANITIZE ?=
+# What `make test` builds first.
+TARGETS ?= all
 PYTEST_FLAGS ?=
 PYTHON ?= $(if $(CONDA_BUILD_SYSROOT),python3,/usr/bin/python3)
 
@@ -31,7 +33,7 @@ package: all
 
 everything:
 	$(INSTALL) packages/test.txt
-	$(COMPILE) all
+	$(COMPILE) $(TARGETS)
 
 test: everything
 	$(PYTEST)

@@ -43,7 +43,10 @@ check_linker_flag(CXX -static-libstdc++ HAS_STATIC_CXX_RUNTIME)
 include(CheckCXXSymbolExists)
 check_cxx_symbol_exists(MADV_POPULATE_WRITE sys/mman.h HAS_RECENT_GLIBC)
 if(NOT HAS_RECENT_GLIBC)
-  add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-include${PROJECT_SOURCE_DIR}/src/base/old_glibc.hpp>)
+  # GCC uses a precompiled header only if it comes first, so such a header includes this one itself.
+  set(OLD_GLIBC_HEADER ${PROJECT_SOURCE_DIR}/src/base/old_glibc.hpp)
+  set(lacks_it "$<NOT:$<BOOL:$<TARGET_PROPERTY:PRECOMPILE_HEADERS>>>")
+  add_compile_options("$<$<AND:$<COMPILE_LANGUAGE:CXX>,${lacks_it}>:-include${OLD_GLIBC_HEADER}>")
 endif()
 
 option(TIDELOCK_FORTRAN "Build the Fortran bindings, if there is a compiler" ON)

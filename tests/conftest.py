@@ -43,7 +43,19 @@ def pytest_configure(config):
 class InOrder(LoadScheduling):
     """Keeps tests in one queue. A worker needs to know only its next one."""
 
+    dealt = False
+
+    def _deal(self):
+        """Each worker begins with two. If they were neighbours, one would get the two longest."""
+        count = len(self.nodes)
+        if len(self.pending) >= 2 * count:
+            pairs = zip(self.pending[:count], reversed(self.pending[count : 2 * count]))
+            self.pending[: 2 * count] = [test for pair in pairs for test in pair]
+        self.dealt = True
+
     def _send_tests(self, node, num):
+        if not self.dealt:
+            self._deal()
         super()._send_tests(node, min(num, 2 - len(self.node2pending[node])))
 
 
