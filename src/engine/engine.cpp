@@ -122,10 +122,11 @@ class Loop final : public Engine, Machine::Host {
     streams_.renew_lifelines();
     return machine_.welcome(machine);
   }
-  void set_aside(MachineId id, std::optional<std::uint32_t> word) override {
+  void set_aside(MachineId id, const std::optional<protocol::LifelineWord>& word) override {
     streams_.set_aside(id, word);
   }
   void seated_again(MachineId id) override { streams_.seated_again(id); }
+  void fence(std::uint32_t view) override { streams_.fence(view); }
   void disown(MachineId machine) override { machine_.crash_confirmed(machine); }
   void note_replaced(MachineId machine) override { machine_.note_replaced(machine); }
   const Key& run_name() const override { return run_name_; }

@@ -86,9 +86,11 @@ class Machine : Membership::Host,
     virtual void machine_joined(MachineId /*machine*/) {}
     virtual void machine_established(MachineId /*machine*/) {}
     // From now on, no connection may prove this machine's crash to that one, unless it has first
-    // brought it the word for told_aside().
-    virtual void set_aside(MachineId /*machine*/, std::optional<std::uint32_t> /*word*/) {}
+    // brought it the word for told().
+    virtual void set_aside(MachineId /*machine*/, const std::optional<LifelineWord>& /*word*/) {}
     virtual void seated_again(MachineId /*machine*/) {}
+    // Likewise for every machine, and a word with this fence. Each is higher than the last.
+    virtual void fence(std::uint32_t /*view*/) {}
     virtual void admission_refused(std::uint64_t /*token*/, const std::string& /*why*/) {}
 
    protected:
@@ -162,7 +164,7 @@ class Machine : Membership::Host,
   // A new connection carries the link.
   void connected(LinkId link);
   void crash_confirmed(MachineId peer);
-  void told_aside(std::uint32_t seat_changes);
+  void told(MachineId peer, const LifelineWord& word);
   PathLoad& path_load() { return path_load_; }
   // The machines to begin a run of trials with: see Stalls.
   std::vector<MachineId> witnesses();
@@ -382,8 +384,9 @@ class Machine : Membership::Host,
 
   // placements.cpp
   void placements_wished(const std::vector<mirror::Placement>& placements) override;
-  void holder_left_out(MachineId holder) override;
-  void placed(const mirror::Placement& placement) override;
+  void fence_wanted(std::uint32_t view) override;
+  void placed(const mirror::Placement& placement, std::uint32_t view) override;
+  void views_lost() override;
   bool to_mirror(Turn& turn, const wire::Record& record) override;
 
   // health.cpp

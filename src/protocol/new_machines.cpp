@@ -73,17 +73,18 @@ void Machine::seat_changed(std::uint32_t index) {
     if (change.machine != self_ && change.is_return) {
       host_.seated_again(change.machine);
     } else if (change.machine != self_) {
-      host_.set_aside(change.machine, is_alone ? std::optional(index + 1) : std::nullopt);
+      host_.set_aside(change.machine, is_alone ? std::optional(LifelineWord{index + 1}) : std::nullopt);
     }
     stores_.set_seat_changes(index + 1);
     if (change.machine == self_) stores_.reveal_crashes();
   });
 }
 
-void Machine::told_aside(std::uint32_t seat_changes) {
-  post([this] { mirrors_.warned(turn_); });
-  stores_.hide_crashes_ahead_of(seat_changes);
-  tell_membership(&Membership::note_told_aside, seat_changes);
+void Machine::told(MachineId peer, const LifelineWord& word) {
+  if (word.fence > 0) tell_membership(&Membership::note_fence, peer, word.fence);
+  if (word.seat_changes == 0) return;
+  stores_.hide_crashes_ahead_of(word.seat_changes);
+  tell_membership(&Membership::note_told_aside, word.seat_changes);
 }
 
 void Machine::lists_questioned(std::uint32_t turnover) {

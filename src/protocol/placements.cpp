@@ -7,16 +7,22 @@ void Machine::placements_wished(const std::vector<mirror::Placement>& placements
   post([=, this] { tell_membership(&Membership::wish_placements, placements); });
 }
 
-// A word of no changes of seats takes no seat away, and so warns only the mirrored windows.
-void Machine::holder_left_out(MachineId holder) {
-  post([=, this] { host_.set_aside(holder, 0); });
+void Machine::fence_wanted(std::uint32_t view) {
+  post([=, this] {
+    host_.fence(view);
+    mirrors_.fenced(turn_, view);
+  });
 }
 
-void Machine::placed(const mirror::Placement& placement) {
-  mirrors_.placed(placement);
+void Machine::placed(const mirror::Placement& placement, std::uint32_t view) {
+  mirrors_.placed(placement, view);
   post([this] { mirrors_.follow_placements(turn_); });
   if (placement.use == number_of(wire::MirrorUse::kQueue))
     post([=, this] { follow_queue(placement); });
+}
+
+void Machine::views_lost() {
+  post([this] { mirrors_.placements_lost(turn_); });
 }
 
 bool Machine::to_mirror(Turn& turn, const wire::Record& record) {

@@ -67,10 +67,7 @@ inline constexpr Time kWriteWindowEvery = 10s;  // a mirrored one that has been 
 // The holders of a mirrored window: see mirror::Pings.
 inline constexpr Time kPingEvery = 80ms;
 inline constexpr Time kLateAfter = 250ms;  // and twice the worst recent round trip
-inline constexpr Time kOutOfTouch = 200ms;
-// A machine's own stall makes no other late, and it knows when others may have found it so.
-static_assert(kLongestStep + kTick < kLateAfter && kOutOfTouch < kLateAfter * 85 / 100 &&
-              2 * (kPingEvery + kTick) <= kOutOfTouch);
+static_assert(kLongestStep + kTick < kLateAfter);  // a machine's own stall makes no other late
 
 // The roll call.
 inline constexpr Time kCallEvery = 200ms;

@@ -155,14 +155,14 @@ void Connections::greet(const DialPtr& dial) {
       if (const DialPtr answered = weak.lock()) take_answer(answered);
     });
   };
-  dial->socket->greet(node_.directory().machines());
+  dial->socket->greet(node_.directory().machines(), fence_);
 }
 
 void Connections::answer(const SocketPtr& socket, const Hello& hello) {
   if (std::exchange(socket->is_established, true)) return;
   if (!socket->is_open() || hello.dialler >= node_.directory().machines()) return socket->reset();
   socket->received.pop_front();
-  socket->greet(node_.directory().machines());
+  socket->greet(node_.directory().machines(), fence_);
   established(socket, hello.dialler, hello);
 }
 
@@ -191,6 +191,7 @@ void Connections::established(const SocketPtr& socket, MachineId id, const Hello
   if (is_parted(node_.state_of(id)) || is_final(node_.state_of(node_.id))) return socket->reset();
   socket->resets_on_close |= node_.directory().is_aside(id);
   protocol::Machine& machine = node_.machine();
+  machine.told(id, {.fence = socket->peer_fence});
   const LinkId link{id, hello.link_index};
   if (hello.link_index == kCallBack) {
     return hello.dialler == node_.id ? socket->reset() : machine.called_back();
@@ -240,7 +241,7 @@ void Connections::read(LinkId id, SocketPtr& socket) {
     }
     if (id.link_index == kLifeline) {
       Bytes word = segment.bytes;
-      machine.told_aside(wire::take<std::uint32_t>(word).value());
+      machine.told(id.peer, wire::take<protocol::LifelineWord>(word).value());
       continue;
     }
     protocol::Reassembly& input = streams_[id].input;
@@ -282,14 +283,35 @@ void Connections::abandon_dials(MachineId peer) {
   }
 }
 
-void Connections::set_aside(MachineId peer, std::optional<std::uint32_t> word) {
-  abandon_dials(peer);
-  const SocketPtr& patient = lifelines_[peer][node_.id < peer ? 0 : 1];
-  for (const SocketPtr& lifeline : lifelines_[peer]) {
+void Connections::tell(MachineId peer, const std::optional<protocol::LifelineWord>& word) {
+  const std::array<SocketPtr, 2>& pair = lifelines_[peer];
+  const std::size_t patient = node_.id < peer ? 0 : 1;
+  const SocketPtr& carrier = pair[pair[patient] ? patient : 1 - patient];
+  for (const SocketPtr& lifeline : pair) {
     if (!lifeline) continue;
-    word&& lifeline == patient ? lifeline->send(wire::bytes_of(*word))
+    word&& lifeline == carrier ? lifeline->send(wire::bytes_of(*word))
                                : void(lifeline->resets_on_close = true);
   }
+}
+
+void Connections::fence(std::uint32_t view) {
+  fence_ = view;
+  for (const auto& [link, dials] : dials_) {
+    for (const DialPtr& dial : std::vector(dials)) {
+      if (!dial->socket) continue;
+      link.link_index == kLifeline ? abandon(dial) : void(dial->socket->resets_on_close = true);
+    }
+  }
+  for (const auto& [id, stream] : streams_) {
+    if (stream.socket) stream.socket->resets_on_close = true;
+  }
+  for (const auto& [id, pair] : lifelines_) tell(id, protocol::LifelineWord{.fence = view});
+  lifelines_checked_at_ = protocol::kLongAgo;
+}
+
+void Connections::set_aside(MachineId peer, const std::optional<protocol::LifelineWord>& word) {
+  abandon_dials(peer);
+  tell(peer, word);
   for (auto& [id, stream] : streams_) {
     if (id.peer == peer && stream.socket) stream.socket->resets_on_close = true;
   }

@@ -28,7 +28,8 @@ class Connections final : public protocol::Transport {
   void abandon_handshakes();
   void abandon_dials(MachineId peer);
   void renew_lifelines();
-  void set_aside(MachineId peer, std::optional<std::uint32_t> word);
+  void set_aside(MachineId peer, const std::optional<protocol::LifelineWord>& word);
+  void fence(std::uint32_t view);
   void seated_again(MachineId peer);
   bool has_had_stream_with(MachineId machine) const { return partners_.contains(machine); }
   // Applies `action` to each socket that this machine has open.
@@ -67,6 +68,7 @@ class Connections final : public protocol::Transport {
   void take_answer(const DialPtr& dial);
   void abandon(DialPtr dial);
   void established(const SocketPtr& socket, MachineId id, const Hello& hello);
+  void tell(MachineId peer, const std::optional<protocol::LifelineWord>& word);
   void read(LinkId id, SocketPtr& socket);
   static void disconnect(SocketPtr& socket);
 
@@ -77,6 +79,7 @@ class Connections final : public protocol::Transport {
   std::map<MachineId, std::array<SocketPtr, 2>> lifelines_;  // theirs and ours
   std::vector<SocketPtr> sockets_;                           // every one that this machine has had
   std::set<MachineId> partners_;
+  std::uint32_t fence_ = 0;
   Time tried_at_ = protocol::kLongAgo;
   Time lifelines_checked_at_ = protocol::kLongAgo;
 };

@@ -25,7 +25,6 @@ void MirrorChecker::event(const protocol::CheckpointEvent& event) {
   if (event.step <= history.version) {
     if (!std::ranges::all_of(history.holders, is_gone)) return;
     simulation_.statistics.count("placements lost with all who knew them");
-    history.is_void |= event.step == 1;
   }
   if (history.version > 0 && holders.front() != history.holders.front())
     simulation_.statistics.count("takeovers");

@@ -28,7 +28,6 @@ class MirrorChecker {
     Counter locked;
     std::int64_t version = 0;  // of the last placement
     std::vector<MachineId> holders;
-    bool is_void = false;  // every machine that knew its name has crashed
   };
 
   explicit MirrorChecker(Simulation& simulation) : simulation_(simulation) {}

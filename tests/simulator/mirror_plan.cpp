@@ -6,7 +6,7 @@ Plan brief_cut_plan(Random& random, std::size_t machines, std::size_t victims, T
   Plan plan = quiet_plan(machines);
   for (MachineEntry& machine : plan.job.machines) machine.slots = 1;
   Fault outage{.kind = random.pick({Fault::Kind::kCut, Fault::Kind::kCutIn, Fault::Kind::kPause}),
-               .at = random.between(1s, 2s),
+               .at = random.chance(0.2) ? random.between(5ms, 50ms) : random.between(1s, 2s),
                .duration = random.between(200ms, 1s),
                .machines = plan.nobody().set(random.below(machines)),
                .others = plan.nobody()};
@@ -28,6 +28,11 @@ Plan brief_cut_plan(Random& random, std::size_t machines, std::size_t victims, T
                          .duration = outage.duration + 1s,
                          .machines = plan.nobody().set(outage.machines.find_first()),
                          .others = crash.machines});
+  if (victims == 2) return plan;
+  plan.faults.push_back({.kind = Fault::Kind::kKill,
+                         .at = outage.end() + random.between(0s, 200ms),
+                         .machines = plan.nobody().set(outage.machines.find_next(outage.machines.find_first())),
+                         .others = plan.nobody()});
   return plan;
 }
 

@@ -71,7 +71,7 @@ void ModelMirrorUser::act() {
   const Buffer records = std::exchange(unread_, {});
   for (Bytes rest = records.view(); const auto record = wire::take_record(rest);) hear(record);
   if (outlook_.failed) simulation_.mirrors.found_lost(rank_, name_);
-  if (outlook_.failed || outlook_.expelled || history_.is_void) {
+  if (outlook_.failed || outlook_.expelled) {
     stage_ = Stage::kStopped;
   } else if (stage_ == Stage::kIdle) {
     if (simulation_.random.chance(0.3)) begin();

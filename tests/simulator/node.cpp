@@ -251,10 +251,15 @@ void Node::machine_joined(MachineId machine) {
   simulation_.arrivals.joined(*this, machine);
 }
 
-void Node::set_aside(MachineId machine, std::optional<std::uint32_t> word) {
+void Node::set_aside(MachineId machine, const std::optional<protocol::LifelineWord>& word) {
   connections_.set_aside(machine, word);
   simulation_.scheduler.trace("m{} hears that m{} is set aside", id, machine);
   simulation_.statistics.count(word ? "absences heard of" : "absences heard of beside others");
+}
+
+void Node::fence(std::uint32_t view) {
+  connections_.fence(view);
+  simulation_.scheduler.trace("m{} fences its crash by view {}", id, view);
 }
 
 void Node::seated_again(MachineId machine) {

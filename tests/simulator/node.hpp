@@ -80,7 +80,8 @@ class Node final : protocol::Machine::Host {
   void machine_added(MachineId machine, std::uint64_t token) override;
   void machine_joined(MachineId machine) override;
   void machine_established(MachineId machine) override;
-  void set_aside(MachineId machine, std::optional<std::uint32_t> word) override;
+  void set_aside(MachineId machine, const std::optional<protocol::LifelineWord>& word) override;
+  void fence(std::uint32_t view) override;
   void seated_again(MachineId machine) override;
   void admission_refused(std::uint64_t token, const std::string& why) override;
 

@@ -18,9 +18,10 @@ void Socket::send(Bytes bytes) {
   if (is_open()) push({Segment::Kind::kData, {bytes.begin(), bytes.end()}});
 }
 
-void Socket::greet(std::size_t machines) {
+void Socket::greet(std::size_t machines, std::uint32_t fence) {
   constexpr std::array<std::byte, 48> kGreeting{};
   peer_.lock()->peer_knows = machines;
+  peer_.lock()->peer_fence = fence;
   send(kGreeting);
 }
 

@@ -24,7 +24,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   static void join(const std::shared_ptr<Socket>& a, const std::shared_ptr<Socket>& b);
 
   void send(Bytes bytes);
-  void greet(std::size_t machines);
+  void greet(std::size_t machines, std::uint32_t fence);
   void close();
   void reset();
   // As a firewall would: both ends see a reset, and whatever was in flight is lost.
@@ -40,6 +40,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool is_established = false;  // its engine has finished the handshake
   bool resets_on_close = false;
   std::size_t peer_knows = 0;  // machines, by its greeting
+  std::uint32_t peer_fence = 0;  // likewise
 
  private:
   enum class State : std::uint8_t { kOpen, kClosed, kDead };

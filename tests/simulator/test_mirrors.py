@@ -27,11 +27,11 @@ def test_nor_does_one_that_was_paused_with_its_clock(mpi, pause):
     assert figure(output, "mirrored windows found lost") > 10
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True)
-def test_nor_if_another_paused_machine_tells_it_of_the_crashes(mpi):
-    options = "--mirrors", "--machines", 5, "--victims", 2, "--pause", 0.3, "--seeds", 100
-    run = mpi.spawn(mpi.program("simulator/simulator"), "brief-cut", *options)
-    assert "had been saved" not in run.wait(timeout=900, check=False).stdout
+@pytest.mark.parametrize("machines, paused", [(5, 2), (7, 3)], ids=["lives", "crashes"])
+def test_nor_if_another_paused_machine_tells_it_of_the_crashes(mpi, machines, paused):
+    options = "--mirrors", "--machines", machines, "--victims", paused, "--pause", 0.3
+    output = simulate(mpi, "brief-cut", *options, "--seeds", 60)
+    assert figure(output, "mirrored windows found lost") > 10
 
 
 @pytest.mark.parametrize("machines", [3, 8])

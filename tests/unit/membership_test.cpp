@@ -43,6 +43,7 @@ class MembershipTest : public testing::Test {
     void job_failed(const Verdict& /*flaw*/) override { has_flaw = true; }
     void rank_evicted(Rank /*rank*/) override { ++evictions; }
     void dismiss_ranks() override { ++dismissals; }
+    void views_lost() override { has_lost_views = true; }
     void job_ended(const Verdict& result) override { verdict = result; }
 
     MembershipTest& test;
@@ -58,6 +59,7 @@ class MembershipTest : public testing::Test {
     std::vector<ContextId> revoked;
     bool finalized = false;
     bool has_flaw = false;
+    bool has_lost_views = false;
     std::optional<Verdict> verdict;
   };
 
@@ -302,6 +304,42 @@ TEST_F(MembershipTest, TheSurvivorOfTwoCarriesOnAfterAConfirmedCrash) {
   run(20s);
   at(1).announce_progress(finished({.initialized = true, .noticed = true}), now_);
   expect_verdict(0, "");
+}
+
+// m4 misses a placement. m3 does not, and is the only one to see the crashes of the first three.
+class MissedPlacementTest : public MembershipTest {
+ protected:
+  void SetUp() override {
+    start(5, 1, kTolerant);
+    isolated_ = {4};
+    at(0).wish_placements({{.name = "a", .version = 1, .holders = {0, 1, 2}}}, now_);
+    deliver();
+    isolated_ = {0, 1, 2};
+  }
+};
+
+TEST_F(MissedPlacementTest, AFencedCrashCountsOnlyOnceThePlacementHasCome) {
+  at(4).note_fence(0, 1, now_);
+  at(4).crash_confirmed(0, now_);
+  EXPECT_EQ(at(4).state(0), MachineState::kLive);
+  run(1s);
+  for (const MachineId id : {3, 4}) EXPECT_EQ(at(id).state(0), MachineState::kCrashed);
+  EXPECT_FALSE(machines_[4].has_lost_views);
+}
+
+TEST_F(MissedPlacementTest, NewsOfACrashCountsOnlyBehindTheTellersPlacements) {
+  at(3).crash_confirmed(0, now_);
+  deliver();
+  isolated_.insert(3);
+  for (const MachineId dead : {2, 3}) at(4).crash_confirmed(dead, now_);
+  run(1s);
+  EXPECT_EQ(at(4).state(0), MachineState::kLive);
+  EXPECT_FALSE(machines_[4].has_lost_views);
+
+  at(4).crash_confirmed(1, now_);
+  run(20ms);
+  EXPECT_EQ(at(4).state(0), MachineState::kCrashed);
+  EXPECT_TRUE(machines_[4].has_lost_views);
 }
 
 TEST_F(MembershipTest, CrashesShrinkTheMajorityThatCanExpel) {

@@ -169,7 +169,8 @@ void Connector::resume(Id id) {
 
 bool Connector::send_hello(const Attempt& attempt) {
   Hello own = attempt.hello;
-  own.machines = directory_.machines();
+  own.machines = static_cast<std::uint32_t>(directory_.machines());
+  own.fence = fence_;
   const Bytes envelope = envelopes_.wrap(attempt.peer, wire::bytes_of(own));
   std::vector<std::byte> bytes(envelope.begin(), envelope.end());
   if (attempt.hello.link_index == Hello::kTrial) bytes.resize(bytes.size() + kTrialPadding);
@@ -198,6 +199,7 @@ Connector::Step Connector::proceed(Attempt& attempt) {
   if (ours) {
     if (!hello.is_direct()) attempt.hello.source = 0;
     attempt.hello.machines = hello.machines;
+    attempt.hello.fence = hello.fence;
     const bool echoed = letter->from == attempt.peer && hello == attempt.hello;
     return echoed ? Step::kEstablished : Step::kFailed;
   }
@@ -232,9 +234,13 @@ void Connector::abandon_dials(MachineId peer) {
   }
 }
 
-void Connector::reset_attempts_on_close() const {
-  for (const auto& [id, attempt] : attempts_) {
-    if (attempt.stage == Stage::kAwaitAnswer) reset_on_close(attempt.socket);
+void Connector::reset_attempts_on_close() {
+  for (auto each = attempts_.begin(); each != attempts_.end();) {
+    const Attempt& attempt = each->second;
+    const bool has_greeted = attempt.stage == Stage::kAwaitAnswer;
+    if (has_greeted) reset_on_close(attempt.socket);
+    each = has_greeted && attempt.hello.link_index == Hello::kLifeline ? abandon(each)
+                                                                       : std::next(each);
   }
 }
 

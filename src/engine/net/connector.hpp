@@ -32,7 +32,8 @@ struct Hello {
   // then stand between them, and a close says only that it has gone.
   std::uint64_t source = 0;
   // How many its sender knows of. A close proves a crash only to a machine that knows as many.
-  std::uint64_t machines = 0;
+  std::uint32_t machines = 0;
+  std::uint32_t fence = 0;  // its sender's: see Machine::Host::fence()
 
   bool is_direct() const { return source != 0; }
   friend bool operator==(const Hello&, const Hello&) = default;
@@ -66,7 +67,9 @@ class Connector {
   Dials take_dials(protocol::LinkId link);
   // Resets them. One that waited for a frozen machine would later show it this one's crash.
   void abandon_dials(MachineId peer);
-  void reset_attempts_on_close() const;
+  // No dial that has greeted will prove this machine's crash. Lifelines' are abandoned.
+  void reset_attempts_on_close();
+  void set_fence(std::uint32_t view) { fence_ = view; }
   void tick(Time now);
 
  private:
@@ -106,6 +109,7 @@ class Connector {
   std::size_t accepted_ = 0;  // of the attempts
   std::map<protocol::LinkId, Dials> dials_;
   std::uint64_t attempts_begun_ = 0;
+  std::uint32_t fence_ = 0;
   Time now_{};
   bool listening_ = true;
 };

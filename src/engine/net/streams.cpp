@@ -9,6 +9,7 @@
 namespace tidelock::engine {
 
 using protocol::Dialer;
+using protocol::LifelineWord;
 using protocol::Membership;
 using State = TcpTransport::State;
 
@@ -74,6 +75,7 @@ void Streams::established(Fd socket, MachineId id, const Hello& hello) {
   }
   if (hello.link_index == Hello::kCallBack && hello.dialler != self_) machine_.called_back();
   if (directory_.is_aside(id)) reset_on_close(socket);
+  machine_.told(id, {.fence = hello.fence});
   if (is_parted(machine_.state(id)) || is_final(machine_.state(self_)) ||
       (hello.link_index >= links_per_peer_ && hello.link_index != Hello::kLifeline)) {
     reset_connection(socket);
@@ -105,14 +107,19 @@ void Streams::adopt_lifeline(MachineId id, Fd socket, const Hello& hello) {
   if (hello.dialler == self_) keep_alive(lifeline, is_eager ? kEager : kPatient);
   if (!is_eager) outlast_cuts(lifeline);
   poller_.watch(lifeline.get(), EPOLLIN, [this, id, hello, &lifeline](std::uint32_t) {
-    std::uint32_t word = 0;
-    const ssize_t count = recv(lifeline.get(), &word, sizeof word, 0);
-    if (count == sizeof word) return machine_.told_aside(word);
-    if (count < 0 && errno == EAGAIN) return;
+    const ssize_t count = read_word(id, lifeline);
+    if (count == sizeof(LifelineWord) || (count < 0 && errno == EAGAIN)) return;
     if (count < 0 && errno == ETIMEDOUT) lifelines_checked_at_ = protocol::kLongAgo;
     disconnect(lifeline);
     if (count == 0 && close_is_proof(hello)) crash_confirmed(id);
   });
+}
+
+ssize_t Streams::read_word(MachineId id, const Fd& lifeline) {
+  LifelineWord word;
+  const ssize_t count = recv(lifeline.get(), &word, sizeof word, 0);
+  if (count == sizeof word) machine_.told(id, word);
+  return count;
 }
 
 bool Streams::shows_crash(LinkId link, State state) const {
@@ -125,9 +132,7 @@ bool Streams::close_is_proof(const Hello& hello) const {
 
 void Streams::crash_confirmed(MachineId id) {
   for (const Fd& lifeline : lifelines_[id]) {
-    std::uint32_t word = 0;
-    while (lifeline && recv(lifeline.get(), &word, sizeof word, 0) == sizeof word)
-      machine_.told_aside(word);
+    while (lifeline && read_word(id, lifeline) == sizeof(LifelineWord)) continue;
   }
   for (std::uint32_t link_index = 0; link_index < links_per_peer_; ++link_index) {
     transport_.read_all(machine_.data(), machine_.turn(), {id, link_index});  // its final records
@@ -237,15 +242,30 @@ void Streams::renew_lifelines() {
 
 // The word takes the lifeline that outlasts a cut. The other stays empty, since a machine that
 // crashes with bytes unread resets their connection, which proves nothing.
-void Streams::set_aside(MachineId id, std::optional<std::uint32_t> word) {
+void Streams::tell(MachineId id, const std::optional<LifelineWord>& word) {
+  const std::array<Fd, 2>& pair = lifelines_[id];
+  const std::size_t patient = self_ < id ? 0 : 1;
+  const Fd& carrier = pair[pair[patient] ? patient : 1 - patient];
+  for (const Fd& lifeline : pair) {
+    if (!lifeline) continue;
+    const bool is_told = &lifeline == &carrier && word &&
+                         send(carrier.get(), &*word, sizeof *word, MSG_NOSIGNAL) == sizeof *word;
+    if (!is_told) reset_on_close(lifeline);
+  }
+}
+
+void Streams::set_aside(MachineId id, const std::optional<LifelineWord>& word) {
   connector_.abandon_dials(id);
   transport_.reset_all_on_close(id);
-  const Fd& patient = lifelines_[id][self_ < id ? 0 : 1];
-  for (const Fd& lifeline : lifelines_[id]) {
-    const bool is_told = &lifeline == &patient && word &&
-                         send(patient.get(), &*word, sizeof *word, MSG_NOSIGNAL) == sizeof *word;
-    if (lifeline && !is_told) reset_on_close(lifeline);
-  }
+  tell(id, word);
+}
+
+void Streams::fence(std::uint32_t view) {
+  connector_.set_fence(view);
+  connector_.reset_attempts_on_close();
+  transport_.reset_all_on_close();
+  for (const auto& [id, pair] : lifelines_) tell(id, LifelineWord{.fence = view});
+  dial_lifelines(machine_.clock().now().running);
 }
 
 void Streams::seated_again(MachineId id) {

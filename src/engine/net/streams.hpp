@@ -26,8 +26,9 @@ class Streams {
   // No connection that is open now will prove this machine's crash: see Membership::welcome().
   void renew_lifelines();
   // As in Machine::Host.
-  void set_aside(MachineId id, std::optional<std::uint32_t> word);
+  void set_aside(MachineId id, const std::optional<protocol::LifelineWord>& word);
   void seated_again(MachineId id);
+  void fence(std::uint32_t view);
   void tick();
 
   // What was seen of a link to that machine, if one has been stuck for longer than a silence takes
@@ -45,6 +46,8 @@ class Streams {
   bool shows_crash(LinkId link, TcpTransport::State state) const;
   bool close_is_proof(const Hello& hello) const;
   void dial_lifelines(Time now);
+  void tell(MachineId id, const std::optional<protocol::LifelineWord>& word);
+  ssize_t read_word(MachineId id, const Fd& lifeline);
   void crash_confirmed(MachineId id);
   void disconnect(Fd& lifeline);
 

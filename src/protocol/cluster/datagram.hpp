@@ -162,6 +162,7 @@ struct NewsBatch {
   std::vector<NewsItem> items;
   std::uint32_t end = 0;       // the position after them. The log has gaps where news was forgotten
   std::uint32_t machines = 0;  // that the sender knows of
+  std::uint32_t placed_in = 0;  // the view of its last placement, which its crashes must follow
 };
 
 // A machine that became final before its ranks were known to have finalized, or without an error

@@ -44,7 +44,7 @@ void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
   if (datagram.round) receive_round(from, *datagram.round);
   if (datagram.view) receive_view(*datagram.view, now);
   if (datagram.ballot) {
-    learn_crashes(datagram.ballot->crashed, now);
+    learn_crashes(datagram.ballot->crashed, datagram.ballot->view, now);
     if (!is_expelled() && views_.receive(*datagram.ballot, roster_.suspects(now), now)) {
       follow_views(now);
     }
@@ -65,7 +65,7 @@ View Gossip::view() const {
 }
 
 void Gossip::receive_view(const View& view, Time now, Age age) {
-  learn_crashes(view.crashed, now);
+  learn_crashes(view.crashed, view.number, now);
   // It cannot pass on a view that may remove machines which it does not know.
   const bool follows_gap = view.amendments > amendments() + (view.changes.empty() ? 0 : 1);
   if (follows_gap && view.removed[self_]) follow_own_removal();
@@ -136,7 +136,10 @@ void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time 
 
 void Gossip::receive_news(MachineId from, const NewsBatch& batch, Time now) {
   news_.note_received(from, batch);
-  for (const NewsItem& item : batch.items) learn(item, now);
+  for (const NewsItem& item : batch.items) {
+    item.kind == NewsItem::Kind::kCrashed ? learn_crash(item.subject, batch.placed_in, now)
+                                          : learn(item, now);
+  }
 }
 
 void Gossip::receive_failures(const NewsBatch& batch, Time now) {
@@ -183,10 +186,40 @@ void Gossip::announce_repairs(Time now) {
   }
 }
 
-void Gossip::learn_crashes(const MachineSet& crashed, Time now) {
-  for_each_machine(crashed - roster_.crashed(), [&](MachineId machine) {
-    learn({NewsItem::Kind::kCrashed, machine}, now);
-  });
+void Gossip::note_fence(MachineId machine, std::uint32_t view) {
+  if (view > views_.view()) fences_[machine] = std::max(fences_[machine], view);
+}
+
+void Gossip::crash_confirmed(MachineId machine, Time now) {
+  const auto fence = fences_.find(machine);
+  learn_crash(machine, fence == fences_.end() ? 0 : fence->second, now);
+}
+
+// The survivors of crashes need no majority, so a view that only the dead knew would be lost. That
+// must not happen to a placement under which writes were saved. So a crash passes for silence until
+// this machine has the placements that the dead one acted on, or that the teller knew of.
+void Gossip::learn_crash(MachineId machine, std::uint32_t from_view, Time now) {
+  if (from_view <= views_.view() || machine == self_)
+    return learn({NewsItem::Kind::kCrashed, machine}, now);
+  std::uint32_t& earliest = early_crashes_.try_emplace(machine, from_view).first->second;
+  earliest = std::min(earliest, from_view);
+}
+
+// The last survivor has nobody to get those views from, and nobody to mislead.
+void Gossip::review_early_crashes(Time now) {
+  if (early_crashes_.empty() || is_expelled()) return;
+  MachineSet awaited(roster_.final().size());
+  for (const auto& [machine, from_view] : early_crashes_) {
+    if (machine < awaited.size()) awaited[machine] = !roster_.final()[machine];
+  }
+  if (awaited.none() || !(awaited | roster_.final()).set(self_).all()) return;
+  owner_.views_lost();
+  learn_crashes(awaited, 0, now);
+}
+
+void Gossip::learn_crashes(const MachineSet& crashed, std::uint32_t from_view, Time now) {
+  for_each_machine(crashed - roster_.crashed(),
+                   [&](MachineId machine) { learn_crash(machine, from_view, now); });
 }
 
 // Votes merge as heartbeats carry them. That is too slow for ranks that wait for a world.
@@ -206,6 +239,10 @@ void Gossip::spread_vote() {
 void Gossip::follow_views(Time now, Age age) {
   if (views_.view() == followed_view_) return spread_vote();
   followed_view_ = views_.view();
+  if (!views_.changes().placements.empty()) placed_in_ = followed_view_;
+  std::erase_if(fences_, [this](const auto& each) { return each.second <= followed_view_; });
+  for (const auto& [machine, from_view] : std::exchange(early_crashes_, {}))
+    learn_crash(machine, from_view, now);
   const View entered = view();
   // On the old links, which may lead to the machines that it removes.
   if (age == Age::kFresh && missed_views_ <= 3 * kMostMissedViews) flood({.view = entered});
@@ -263,6 +300,7 @@ void Gossip::watch(Time now) {
 }
 
 void Gossip::tick(Time now) {
+  review_early_crashes(now);
   watch(now);
   propose(now);
   if (!is_expelled()) take_turn(now);
@@ -350,6 +388,7 @@ void Gossip::transmit(MachineId to, Bytes payload) {
 NewsBatch Gossip::next_news(MachineId to) {
   NewsBatch batch = news_.next_batch(to);
   batch.machines = static_cast<std::uint32_t>(directory_.machines());
+  batch.placed_in = placed_in_;
   return batch;
 }
 

@@ -27,6 +27,7 @@ class Gossip {
     std::function<void(Bytes amendment, std::size_t machines_before)> amended;
     std::function<void(const Admission&)> add_machine;  // to the directory
     std::function<void()> write_off_failures;           // see establishing.cpp
+    std::function<void()> views_lost;  // ahead of the crashes of all who knew them
     const WorldProgress& progress;                      // rides on heartbeats
   };
 
@@ -43,6 +44,11 @@ class Gossip {
   // The part of a tick that only judges who is silent.
   void watch(Time now);
   void learn(const NewsItem& item, Time now);
+  // That machine's connections prove its crash only to those who have entered the view.
+  void note_fence(MachineId machine, std::uint32_t view);
+  void crash_confirmed(MachineId machine, Time now);
+  // The view of the last placement, or a later one.
+  std::uint32_t placed_in() const { return placed_in_; }
   void round_trip_completed(MachineId machine, Time now);
   void stream_connected(MachineId machine) { stalls_.note_connected(machine); }
   void stream_stalled(MachineId machine, Time since, Time now);
@@ -144,7 +150,9 @@ class Gossip {
   void receive_parting(const Parting& parting, Time now);
   void receive_from_parted(MachineId from, const Datagram& datagram, Time now);
   void receive_news(MachineId from, const NewsBatch& batch, Time now);
-  void learn_crashes(const MachineSet& crashed, Time now);
+  void learn_crash(MachineId machine, std::uint32_t from_view, Time now);
+  void review_early_crashes(Time now);
+  void learn_crashes(const MachineSet& crashed, std::uint32_t from_view, Time now);
   void spread_vote();
   void follow_views(Time now, Age age = Age::kFresh);
   void follow_machine_changes(const WorldChanges& changes, Time now);
@@ -203,6 +211,9 @@ class Gossip {
   std::uint32_t own_lists_rested_ = 0;        // see Heartbeat
   std::map<MachineId, Losses> lists_rested_;  // after which each neighbour's last had
   std::map<MachineId, Time> returned_at_;
+  std::map<MachineId, std::uint32_t> fences_;
+  std::map<MachineId, std::uint32_t> early_crashes_;  // and the view from which each counts
+  std::uint32_t placed_in_ = 0;
   std::uint32_t followed_view_ = 0;
   std::deque<Amendment> amendments_;  // that some member may lack
   std::size_t amendments_made_ = 0;

@@ -81,6 +81,7 @@ void Gossip::catch_up(const Recap& recap, Time now) {
   for (const SeatWish& each : recap.changes.seats)
     directory_.change_seat(each.machine, recap.machines);
   directory_.skip_to(WorldId{recap.worlds}, recap.ranks);
+  if (!recap.changes.placements.empty()) placed_in_ = 1;  // until the welcome's view comes
   owner_.entered(recap.changes);
 }
 
@@ -90,9 +91,10 @@ void Gossip::catch_up(MachineId from, const Datagram& datagram, Time now) {
     for (MachineId id = 0; id < joined.size(); ++id) joined[id] = directory_.has_joined(id);
     views_.start_from(*datagram.view, joined);
     followed_view_ = views_.view();
+    if (placed_in_ > 0) placed_in_ = followed_view_;
     amendments_made_ = views_.amendments();
     detector_.start_from(*datagram.heartbeat, now);
-    learn_crashes(datagram.view->crashed, now);
+    learn_crashes(datagram.view->crashed, followed_view_, now);
     follow_removals(now);
   }
   if (datagram.news) receive_news(from, *datagram.news, now);

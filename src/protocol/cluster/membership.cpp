@@ -22,6 +22,7 @@ struct Membership::Parts {
                 .amended = [this](Bytes bytes, std::size_t before) { amended(bytes, before); },
                 .add_machine = [this](const Admission& admission) { add_machine(admission); },
                 .write_off_failures = [this] { write_off_failures(); },
+                .views_lost = [this] { calls.emplace_back([this] { host.views_lost(); }); },
                 .progress = first.judge.progress()},
                now),
         later(directory, self, gossip, first.judge, chronicle, host, calls),
@@ -49,7 +50,8 @@ struct Membership::Parts {
       std::erase_if(gossip.wishes().placements, [&](const mirror::Placement& wish) {
         return wish.name == decided.name && wish.version <= decided.version;
       });
-      if (chronicle.placed(decided)) calls.emplace_back([=, this] { host.placed(decided); });
+      if (chronicle.placed(decided))
+ calls.emplace_back([=, this] { host.placed(decided, gossip.placed_in()); });
     }
     for (; seat_changes < directory.seat_changes(); ++seat_changes)
       calls.emplace_back([this, index = seat_changes] { host.seat_changed(index); });
@@ -351,6 +353,10 @@ void Membership::stream_stalled(MachineId machine, Time since, Time now) {
 void Membership::stream_recovered(MachineId machine, Time now) {
   if (parts_->termination.is_watching()) parts_->gossip.stream_recovered(machine, now);
   parts_->settle(now);
+}
+
+void Membership::note_fence(MachineId machine, std::uint32_t view, Time /*now*/) {
+  parts_->gossip.note_fence(machine, view);
 }
 
 void Membership::crash_confirmed(MachineId machine, Time now) {

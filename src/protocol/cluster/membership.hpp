@@ -95,6 +95,12 @@ struct Welcome {
   std::vector<std::vector<std::byte>> parts;
 };
 
+// What a machine must be told before a connection proves the sender's crash to it. Zero says nothing.
+struct LifelineWord {
+  std::uint32_t seat_changes = 0;  // that many have set it aside
+  std::uint32_t fence = 0;         // it must have this view: see mirror::Host::fence()
+};
+
 // A world for which slots are yet to be chosen.
 struct WorldRequest {
   WorldStart start;
@@ -148,8 +154,10 @@ class Membership {
     // One of this machine's ranks is to be killed. It may have ended already.
     virtual void rank_evicted(Rank /*rank*/) {}
     // Every machine is told of the same ones, in the same order, after amendment_made(). A new one
-    // is not told of all earlier ones: see cluster::Chronicle.
-    virtual void placed(const mirror::Placement& /*placement*/) {}
+    // is not told of all earlier ones: see cluster::Chronicle. Whoever has `view` has this one.
+    virtual void placed(const mirror::Placement& /*placement*/, std::uint32_t /*view*/) {}
+    // All other machines have crashed, as it is about to be told, with placements that it lacks.
+    virtual void views_lost() {}
 
     // Or has teams. Every later world is then an attempt. An ensemble does not end by itself.
     virtual bool is_ensemble() const { return false; }
@@ -230,6 +238,8 @@ class Membership {
   void round_trip_completed(MachineId machine, Time now);        // just now, on any link
   void stream_stalled(MachineId machine, Time since, Time now);  // repeated while it lasts
   void stream_recovered(MachineId machine, Time now);            // no link is stalled
+  // From now on, crash_confirmed() of that machine counts only once this one has entered the view.
+  void note_fence(MachineId machine, std::uint32_t view, Time now);
   void crash_confirmed(MachineId machine, Time now);
   // Full packets went to a witness and back in time, on so many new connections in a row.
   void trial_passed(std::uint64_t trials, Time now);

@@ -69,7 +69,7 @@ void Termination::connection_closed(MachineId machine, Time now) {
   } else if (all_finalized() && (judge_.progress().ended[self_] || !later_.keep_job_going())) {
     closes_.emplace_back(machine, now);
   } else if (is_running() && !is_final(roster_.state(machine))) {
-    gossip_.learn({NewsItem::Kind::kCrashed, machine}, now);
+    gossip_.crash_confirmed(machine, now);
   }
 }
 
@@ -125,7 +125,7 @@ void Termination::tick(Time now) {
   if (!is_running()) return;
   for (; !closes_.empty() && now - closes_.front().second >= timing::kVerdictWait;
        closes_.pop_front()) {
-    gossip_.learn({NewsItem::Kind::kCrashed, closes_.front().first}, now);
+    gossip_.crash_confirmed(closes_.front().first, now);
   }
   if (!is_running() || (all_finalized() && !later_.keep_job_going())) return;
   if (const auto verdict = first_.overdue_loss(gossip_, now)) end_job(*verdict, true, now);

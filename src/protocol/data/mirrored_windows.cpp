@@ -22,7 +22,7 @@ struct MirroredWindows::Parts final : mirror::Host {
   void wish(const std::vector<mirror::Placement>& placements) override {
     control.placements_wished(placements);
   }
-  void leave_out(MachineId holder) override { control.holder_left_out(holder); }
+  void fence(std::uint32_t view) override { control.fence_wanted(view); }
   std::uint64_t failures() override {
     turn->stop_writing();
     data.ends().look_for_deaths();
@@ -62,14 +62,12 @@ struct MirroredWindows::Parts final : mirror::Host {
     turn = &callers;
     turn->now = context.clock.now();
     now = std::max(now, turn->now.running);
-    const Time before = std::exchange(frozen, turn->now.real - turn->now.running);
-    if (frozen > before) mirrors.woke(frozen - before);
     if (has_news) {
       std::unique_lock news_lock(news_mutex);
       has_news = false;
-      const std::vector<mirror::Placement> placements = std::exchange(news, {});
+      const auto placements = std::exchange(news, {});
       news_lock.unlock();
-      for (const mirror::Placement& each : placements) mirrors.placed(each);
+      for (const auto& [placement, view] : placements) mirrors.placed(placement, view);
     }
     action();
     turn->stop_writing();
@@ -110,11 +108,10 @@ struct MirroredWindows::Parts final : mirror::Host {
   Turn* turn = nullptr;
   const Turn* flusher = nullptr;  // a turn that will
   Time now{};
-  Time frozen = context.clock.now().real - context.clock.now().running;  // in all
   Mirrors mirrors{context.directory, context.self, *this, now};
 
   Mutex news_mutex;
-  std::vector<mirror::Placement> news;
+  std::vector<std::pair<mirror::Placement, std::uint32_t>> news;
   std::atomic<bool> has_news = false;
 };
 
@@ -130,9 +127,9 @@ MirroredWindows::MirroredWindows(DataPath& data, Control& control, checkpoint::D
 
 MirroredWindows::~MirroredWindows() = default;
 
-void MirroredWindows::placed(const mirror::Placement& placement) {
+void MirroredWindows::placed(const mirror::Placement& placement, std::uint32_t view) {
   const std::lock_guard lock(parts_->news_mutex);
-  parts_->news.push_back(placement);
+  parts_->news.emplace_back(placement, view);
   parts_->has_news = true;
 }
 
@@ -173,8 +170,12 @@ void MirroredWindows::machine_joined(Turn& turn) {
   parts_->enter(turn, [&] { parts_->mirrors.machine_joined(); });
 }
 
-void MirroredWindows::warned(Turn& turn) {
-  parts_->enter(turn, [&] { parts_->mirrors.warned(); });
+void MirroredWindows::fenced(Turn& turn, std::uint32_t view) {
+  parts_->enter(turn, [&] { parts_->mirrors.fenced(view); });
+}
+
+void MirroredWindows::placements_lost(Turn& turn) {
+  parts_->enter(turn, [&] { parts_->mirrors.placements_lost(); });
 }
 
 void MirroredWindows::tick(Turn& turn) {

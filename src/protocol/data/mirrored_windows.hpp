@@ -19,7 +19,7 @@ class MirroredWindows {
    public:
     virtual void checkpoint_event(const CheckpointEvent& event) = 0;
     virtual void placements_wished(const std::vector<mirror::Placement>& placements) = 0;
-    virtual void holder_left_out(MachineId holder) = 0;  // as in mirror::Host
+    virtual void fence_wanted(std::uint32_t view) = 0;  // as in mirror::Host::fence()
 
    protected:
     ~Control() = default;
@@ -30,7 +30,7 @@ class MirroredWindows {
   ~MirroredWindows();
 
   // Any thread may call this, and it never waits. It counts before any later record is taken.
-  void placed(const mirror::Placement& placement);
+  void placed(const mirror::Placement& placement, std::uint32_t view);
   // A rank's call, or its record for a window. Returns false if no rank may send it.
   bool from_rank(Turn& turn, const wire::Record& record);
 
@@ -40,7 +40,8 @@ class MirroredWindows {
   void machine_changed(Turn& turn, MachineId machine, MachineState state);
   void health_changed(Turn& turn, MachineId machine, const MachineHealth& health);
   void machine_joined(Turn& turn);
-  void warned(Turn& turn);
+  void fenced(Turn& turn, std::uint32_t view);
+  void placements_lost(Turn& turn);
   void tick(Turn& turn);
   bool is_drained(Turn& turn);
   void describe(Turn& turn, Snapshot& snapshot);

@@ -44,7 +44,9 @@ bool Mirrors::serve(Call& call) {
     look_on_disk(call);
   } else if (task == MirrorTask::kDrop && window != nullptr) {
     if (!exists || call.dropped.value_or(window->id) != window->id) {
-      finish_drop(call, call.dropped ? windows_[*call.dropped] : *window);
+      const Window& dropped = call.dropped ? windows_[*call.dropped] : *window;
+      if (!await_fence(dropped)) return false;
+      finish_drop(call, dropped);
       return true;
     }
     if (MirrorUse{window->placement.use} == MirrorUse::kQueue && window->is_held() &&

@@ -30,9 +30,9 @@ class Host {
   virtual std::byte* deliver(const wire::Header& to_local_rank) = 0;
   // These replace its earlier wishes. The job decides on them in a view.
   virtual void wish(const std::vector<Placement>& placements) = 0;
-  // Writes will be saved here without that former holder. It must get no proof of this machine's
-  // crash until its Mirrors have been warned().
-  virtual void leave_out(MachineId holder) = 0;
+  // No machine that lacks the view may learn of this one's crash. Mirrors::fenced() follows, once
+  // that is so.
+  virtual void fence(std::uint32_t view) = 0;
 
   // Rises whenever has_failed() may have become true of a rank.
   virtual std::uint64_t failures() = 0;

@@ -3,7 +3,6 @@
 // picture.
 #pragma once
 
-#include "protocol/mirror/absence.hpp"
 #include "protocol/mirror/pings.hpp"
 #include "protocol/mirror/sender.hpp"
 #include "protocol/mirror/sequencer.hpp"
@@ -17,11 +16,12 @@ class Mirrors final : Post {
   Mirrors(const Directory& directory, MachineId self, Host& host, const Time& now);
 
   // Each that a view has, in order.
-  void placed(const Placement& placement);
+  void placed(const Placement& placement, std::uint32_t view);
+  void fenced(std::uint32_t view);
+  // Writes may have been saved under any name, by machines that have all crashed.
+  void placements_lost();
   void machine_changed(MachineId machine, MachineState state);
   void health_changed(MachineId machine, const MachineHealth& health);
-  void woke(Time slept);
-  void warned() { absence_.warned(around_.now); }
   void machine_joined() { is_review_due_ = true; }
 
   // These two return false if no rank may send the record.
@@ -67,7 +67,8 @@ class Mirrors final : Post {
     Placement placement;
     Reign reign = 0;
     bool is_at_risk = false;         // it has lost a copy, which is yet to be made again
-    bool may_be_stale = false;       // its copy here: see Absence
+    bool may_be_stale = false;  // since placements were lost, its name has not been found lost
+    std::uint32_t fence = 0;  // the view without which a machine could serve an old copy, or zeros
     std::optional<Time> deposed_at;  // as the host, not long ago
     bool is_due = false;             // for a flush
     std::unique_ptr<Sender> sender;
@@ -92,6 +93,7 @@ class Mirrors final : Post {
 
   // moves.cpp
   void follow(Window& window, const Placement& next);
+  bool await_fence(const Window& window);
   void end(Window& window);
   void make_copy(Window& window);
   void drop_copy(Window& window);
@@ -117,12 +119,14 @@ class Mirrors final : Post {
   const MachineId self_;
   Host& host_;
   Choice machines_{directory_};
-  Absence absence_{directory_, machines_};
   Pings pings_;
   Budget snapshots_;
   Budget images_;
   const Sequencer::Surroundings around_;
   bool is_out_ = false;  // of the job, or of its majority, for good
+  bool has_lost_placements_ = false;
+  std::uint32_t fence_wanted_ = 0;
+  std::uint32_t fence_ = 0;
 
   std::deque<Window> windows_;
   std::map<std::string, Id, std::less<>> by_name_;  // the latest

@@ -6,16 +6,7 @@ namespace tidelock::protocol::mirror {
 
 using Fate = Placement::Fate;
 
-void Mirrors::woke(Time slept) {
-  pings_.woke();
-  if (slept >= timing::kHarmless) absence_.woke(around_.now);
-}
-
 void Mirrors::machine_changed(MachineId machine, MachineState state) {
-  if (state == MachineState::kCrashed && pings_.is_out_of_touch()) absence_.woke(around_.now);
-  if (state == MachineState::kCrashed && absence_.may_have_missed_views(machine, around_.now)) {
-    for (const Id id : in_use_) windows_[id].may_be_stale = windows_[id].is_held_by(self_);
-  }
   machines_.set_state(machine, state);
   is_out_ |= state == MachineState::kCutOff || (machine == self_ && is_final(state));
   is_review_due_ = true;
@@ -27,17 +18,47 @@ void Mirrors::health_changed(MachineId machine, const MachineHealth& health) {
 }
 
 // What counts must not depend on anything that only some machines know.
-void Mirrors::placed(const Placement& placement) {
+void Mirrors::placed(const Placement& placement, std::uint32_t view) {
   Window* window = find(placement.name);
   if (window != nullptr && placement.version <= window->placement.version) return;
   if (window == nullptr || window->placement.fate == Fate::kDropped) {
     const auto id = static_cast<Id>(windows_.size());
-    window = &windows_.emplace_back(Window{id});
+    const bool may_be_stale = window != nullptr ? window->may_be_stale : has_lost_placements_;
+    window = &windows_.emplace_back(Window{.id = id, .may_be_stale = may_be_stale});
     by_name_[placement.name] = id;
   }
+  const std::vector<MachineId>& old = window->placement.holders;
+  const auto is_left_out = [&](MachineId id) {
+    return std::ranges::count(placement.holders, id) == 0 &&
+           machines_.state(id) != MachineState::kCrashed;
+  };
+  if (old.empty() || std::ranges::any_of(old, is_left_out)) window->fence = view;
+  window->may_be_stale &= placement.fate != Fate::kLost;
   follow(*window, placement);
   review(*window);
   serve_calls();
+}
+
+// A view can be lost with all who knew it, and a placement that only replaces the dead may be. Any
+// other must be known wherever this machine's crash is, before a call that rests on it returns.
+// Returns whether that is so yet.
+bool Mirrors::await_fence(const Window& window) {
+  if (window.fence > fence_wanted_) host_.fence(fence_wanted_ = window.fence);
+  return window.fence <= fence_;
+}
+
+void Mirrors::fenced(std::uint32_t view) {
+  fence_ = view;
+  for (const Id id : in_use_) review(windows_[id]);
+  serve_calls();
+}
+
+void Mirrors::placements_lost() {
+  has_lost_placements_ = true;
+  for (Window& window : windows_) {
+    window.may_be_stale = window.placement.fate != Fate::kLost;
+    review(window);
+  }
 }
 
 void Mirrors::follow(Window& window, const Placement& next) {
@@ -47,15 +68,9 @@ void Mirrors::follow(Window& window, const Placement& next) {
   const bool is_new_reign = old.holders.empty() || old.holders.front() != next.holders.front();
   if (is_new_reign) window.reign = next.version;
   if (is_new_reign && was_holder && old.holders.front() == self_) window.deposed_at = around_.now;
-  if (next.holders.front() != self_) window.may_be_stale = false;  // that host vouches for it
   if (window.sender) window.sender->follow(next.holders.front(), window.reign);
   mark(window);
-  if (next.holders.front() == self_) {
-    announce(window);
-    for (const MachineId id : old.holders) {
-      if (!window.is_held_by(id) && !is_final(machines_.state(id))) host_.leave_out(id);
-    }
-  }
+  if (next.holders.front() == self_) announce(window);
 
   const auto is_lost = [&](MachineId id) {
     return !machines_.is_prompt(id) && machines_.state(id) != MachineState::kRetired;
@@ -121,9 +136,8 @@ void Mirrors::review(Window& window) {
   const auto is_gone = [&](MachineId id) { return is_final(machines_.state(id)); };
   std::optional<Choice::Machines> next;
   if (window.may_be_stale) {
-    const auto is_there = [&](MachineId id) { return id == self_ || !is_gone(id); };
-    if (*std::ranges::find_if(now.holders, is_there) == self_) next.emplace();
-    window.copy->replica.allow_commits(false);
+    next.emplace();
+    if (window.copy) window.copy->replica.allow_commits(false);
   } else if (now.holders.front() == self_) {
     next = review_as_host(window);
   } else if (window.is_held_by(self_)) {
@@ -150,7 +164,7 @@ std::optional<Choice::Machines> Mirrors::review_as_host(Window& window) {
   Replica& replica = window.copy->replica;
   if (window.copy->sequencer->is_unreadable()) return Choice::Machines();
   window.copy->sequencer->follow_machines();
-  replica.allow_commits(machines_.are_enough(now.holders));
+  replica.allow_commits(await_fence(window) && machines_.are_enough(now.holders));
   mark(window);
 
   Choice::Machines present = now.holders;

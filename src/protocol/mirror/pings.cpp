@@ -44,15 +44,4 @@ bool Pings::receive(MachineId from, Note note) {
   return machines_.set_late(from, false);
 }
 
-// An answer comes behind the placements that its sender knew of. Whatever holds up this machine's
-// answers to the other also holds up those.
-bool Pings::is_out_of_touch() const {
-  return std::ranges::any_of(peers_, [this](const auto& each) {
-    const Peer& peer = each.second;
-    if (!peer.known_at) return false;
-    return *peer.known_at < woke_at_ ||
-           now_ - *peer.known_at >= timing::kOutOfTouch + 2 * peer.best.value_or(0s);
-  });
-}
-
 }  // namespace tidelock::protocol::mirror

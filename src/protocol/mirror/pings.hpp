@@ -21,9 +21,6 @@ class Pings {
   // These two return whether a machine has become late, or is no longer.
   bool tick();
   bool receive(MachineId from, Note note);
-  void woke() { woke_at_ = now_; }
-  // A watched machine may have found this one late, and left it out of a placement that it lacks.
-  bool is_out_of_touch() const;
 
  private:
   struct Peer {
@@ -39,7 +36,6 @@ class Pings {
   Choice& machines_;
   const Time& now_;
   std::map<MachineId, Peer> peers_;
-  Time woke_at_ = kLongAgo;
 };
 
 }  // namespace tidelock::protocol::mirror
