@@ -1,4 +1,5 @@
 // Long transfers between machines, while ranks make no MPI call. Each rank has a machine.
+#include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -184,12 +185,37 @@ void strike_in_mid_stream(int expected) {
   CHECK_EQ(std::ranges::count(data, 0), kLong);
 }
 
+// Rank `leaver` unmaps its buffer before the other begins, and leaves once the deputy has met that.
+void leave_with_a_transfer_pending(int leaver, const std::string& way) {
+  std::vector<std::uint8_t> data;
+  MPI_Request request;
+  if (me != leaver) {
+    await_file("unmapped");
+    request = begin_message(data);
+    finish(request);
+    CHECK(false);
+  }
+  void* buffer = mmap(nullptr, kLong, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (me == 0) CHECK_MPI(MPI_Isend(buffer, kLong, MPI_BYTE, 1, 0, world, &request));
+  if (me == 1) CHECK_MPI(MPI_Irecv(buffer, kLong, MPI_BYTE, 0, 0, world, &request));
+  munmap(buffer, kLong);
+  touch("unmapped");
+  await_file("halted");
+  CHECK_MPI(MPI_Comm_rank(world, &me));
+  if (way == "abort") MPI_Abort(world, 3);
+  if (way == "wait") finish(request);
+  exit(3);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   join_job(argc, argv);
   const std::string fault = option("fault", "");
-  if (fault.empty()) {
+  if (const std::string way = option("way", ""); !way.empty()) {
+    CHECK_MPI(MPI_Comm_set_errhandler(world, MPI_ERRORS_ARE_FATAL));
+    leave_with_a_transfer_pending(static_cast<int>(number("leaver", 0)), way);
+  } else if (fault.empty()) {
     run_case(argc, argv);
   } else {
     strike_in_mid_stream(fault == "revocation" ? MPIX_ERR_REVOKED

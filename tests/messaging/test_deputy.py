@@ -42,3 +42,14 @@ def test_a_fault_in_mid_stream(mpi, points, tmp_path, fault, held):
         job.signal(signal.SIGCONT, [process])
     (tmp_path / "struck").touch()
     assert passed(job.processes[0].wait()) == everyone(3, but=dead)
+
+
+@pytest.mark.parametrize(
+    "leaver, way, status", [(1, "exit", 3), (1, "abort", 3), (0, "abort", 3), (1, "wait", 139)]
+)
+def test_an_unmapped_buffer_kills_no_rank_between_calls(mpi, points, tmp_path, leaver, way, status):
+    halted = points.watch("deputy_halted")
+    job = mpi.start(PROGRAM, f"leaver={leaver}", f"way={way}", ranks=2, machines=2, cwd=tmp_path)
+    halted.wait()
+    (tmp_path / "halted").touch()
+    assert job.wait(check=False).returncode == status, job.output

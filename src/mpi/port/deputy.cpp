@@ -1,12 +1,16 @@
 #include "mpi/port/deputy.hpp"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <cfenv>
-#include <csignal>
 #include <thread>
 
+#include "base/point.hpp"
+#include "mpi/port/channel.hpp"
+#include "mpi/port/fault_shield.hpp"
 #include "mpi/port/listeners.hpp"
+#include "mpi/port/local_rings.hpp"
 #include "mpi/port/python.hpp"
 #include "mpi/port/threads.hpp"
 
@@ -21,6 +25,7 @@ constexpr int kNapsBeforeEnd = 100;
 bool (*has_work)() = nullptr;
 bool is_blocked = false;  // by input that is for the program's next call
 std::fenv_t programs_arithmetic;
+BetweenCalls* present_turn = nullptr;
 
 bool may_work() { return has_work != nullptr && !is_blocked && has_work(); }
 
@@ -28,6 +33,8 @@ bool may_work() { return has_work != nullptr && !is_blocked && has_work(); }
 bool work(BetweenCalls& turn) {
   if (!turn || !may_work()) return false;
   std::fesetenv(&programs_arithmetic);
+  present_turn = &turn;
+  channel.outbox.publish();  // so that halt() takes back only its own
   is_blocked = !take_transfers();
   if (!may_work()) return true;
   const std::uint64_t read = channel.inbox.position();
@@ -52,14 +59,9 @@ void* run(void* /*unused*/) {
 
 // Without one, transfers go on in the program's calls. Its signals are for the program's threads.
 void start_thread() {
-  sigset_t blocked;
-  sigset_t before;
-  sigfillset(&blocked);
-  for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGSYS, SIGTRAP}) sigdelset(&blocked, signal);
-  pthread_sigmask(SIG_BLOCK, &blocked, &before);
+  const FaultShield shield;  // whose mask the thread inherits, and whose handlers stay
   pthread_t thread{};
   has_thread = pthread_create(&thread, nullptr, run, nullptr) == 0;
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
   has_thread ? void(pthread_detach(thread)) : void(has_work = nullptr);
 }
 
@@ -74,6 +76,16 @@ void hire(bool (*is_needed)()) {
 }
 
 void dismiss() { has_work = nullptr; }
+
+void halt() {
+  channel.outbox.take_back_unpublished();
+  local_rings::abandon();
+  has_halted = true;
+  dismiss();
+  present_turn->end();
+  point("deputy_halted");
+  while (true) pause();
+}
 
 bool take_over() {
   is_blocked = false;

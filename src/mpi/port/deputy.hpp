@@ -18,6 +18,11 @@ void dismiss();
 [[gnu::tls_model("initial-exec")]] inline thread_local bool is_this_thread = false;
 inline std::atomic<bool> has_thread = false;
 
+// For the deputy, which has touched memory that the program has unmapped, perhaps on its way to
+// exit() or MPI_Abort. The fault is left to the next call that takes input, as without a deputy.
+[[noreturn]] void halt();
+inline bool has_halted = false;
+
 // With the library's lock, once no thread is in a call. Returns whether it is still needed.
 bool take_over();
 

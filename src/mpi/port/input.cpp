@@ -1,4 +1,5 @@
 // Reads the inbox, and waits for it.
+#include <csignal>
 #include <new>
 
 #include "base/point.hpp"
@@ -189,6 +190,10 @@ void deliver_all() {
 
 bool handle_input() try {
   serve_delegations();
+  if (handling && deputy::has_halted) {
+    (void)std::signal(SIGSEGV, SIG_DFL);
+    (void)std::raise(SIGSEGV);
+  }
   if (handling) return false;
   const bool has_copy = early_copies::are_possible() && early_copies::any_unread();
   const bool from_engine = channel.inbox.refresh();

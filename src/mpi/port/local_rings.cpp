@@ -218,6 +218,8 @@ bool end() {
   return true;
 }
 
+void abandon() { writing = nullptr; }
+
 bool any_unread() {
   // No early end, so that the cache misses overlap.
   bool any = false;

@@ -13,6 +13,8 @@ namespace tidelock::mpi::port::local_rings {
 std::byte* begin(Rank receiver, std::size_t bytes);
 // Returns false if the last begin() gave no space.
 bool end();
+// In place of end(), for a message that could not be written.
+void abandon();
 
 // Whether any local ring has an unread message. It needs no library lock. Call it after looking at
 // the inbox: the local rings then hold all that their senders wrote before what the inbox says of

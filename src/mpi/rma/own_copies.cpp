@@ -4,13 +4,14 @@
 
 #include "base/clock.hpp"
 #include "data/claim_line.hpp"
+#include "mpi/port/fault_shield.hpp"
 #include "mpi/port/listeners.hpp"
-#include "mpi/rma/fault_shield.hpp"
 #include "mpi/rma/guard.hpp"
 
 namespace tidelock::mpi::rma {
 namespace {
 
+using port::FaultShield;
 using wire::Delegation;
 
 // The engine's come in a row, and getting the core back for each would cost more than this wait.

@@ -5,7 +5,7 @@
 #include <csetjmp>
 #include <csignal>
 
-namespace tidelock::mpi::rma {
+namespace tidelock::mpi::port {
 
 // While one lives, the thread runs none of the program's signal handlers.
 class FaultShield {
@@ -43,4 +43,4 @@ class FaultShield {
   bool holds_ = true;
 };
 
-}  // namespace tidelock::mpi::rma
+}  // namespace tidelock::mpi::port

@@ -1,4 +1,4 @@
-#include "mpi/rma/fault_shield.hpp"
+#include "mpi/port/fault_shield.hpp"
 
 #include <pthread.h>
 
@@ -6,7 +6,9 @@
 #include <optional>
 #include <utility>
 
-namespace tidelock::mpi::rma {
+#include "mpi/port/deputy.hpp"
+
+namespace tidelock::mpi::port {
 namespace {
 
 [[gnu::tls_model("initial-exec")]] thread_local std::atomic<sigjmp_buf*> landing = nullptr;
@@ -30,6 +32,8 @@ struct sigaction next_action(int signal) {
 void on_fault(int signal, siginfo_t* info, void* context) {
   const bool was_sent = info == nullptr || info->si_code <= 0;
   if (!was_sent && landing != nullptr) siglongjmp(*landing.exchange(nullptr), 1);
+  if (!was_sent && signal == SIGSEGV && info->si_code == SEGV_MAPERR && deputy::is_this_thread)
+ deputy::halt();
   const struct sigaction action = next_action(signal);
   if (action.sa_handler == SIG_IGN && was_sent) return;
   if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) {
@@ -108,4 +112,4 @@ void FaultShield::recover() {
   pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);
 }
 
-}  // namespace tidelock::mpi::rma
+}  // namespace tidelock::mpi::port
