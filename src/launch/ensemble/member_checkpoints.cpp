@@ -18,6 +18,7 @@ protocol::checkpoint::Disk& Ensemble::start_disk() {
   Strings names;
   for (const ensemble::Member& member : members) names.push_back(member.name);
   disk_->members = new protocol::checkpoint::MemberSaves(std::move(names));
+  disk_->members->has_earlier_saves = protocol::checkpoint::shows_packs(*folder);
   for (std::uint32_t index = 0; index < members.size(); ++index) {
     if (members[index].state() == ensemble::MemberState::kDone)
       disk_->members->retire(index, [] { return true; });

@@ -41,7 +41,7 @@ struct Cataloguer::Batch {
 struct Cataloguer::Books {
   void work(Batch& batch) {
     const std::lock_guard lock(shared.catalog_mutex);
-    if (is_unused(batch)) return;
+    if (is_unused(batch)) return shared.members->note_catalog(nullptr);
     serve(batch);
     const bool is_tidy = shared.members != nullptr && drop_spent(batch);
     sweep(batch);
@@ -51,13 +51,9 @@ struct Cataloguer::Books {
   }
 
   // Most ensembles save nothing, and need hear of no trouble with this folder.
-  bool is_unused(const Batch& batch) const try {
+  bool is_unused(const Batch& batch) const {
     return shared.members != nullptr && batch.items.empty() && writer.catalog() == nullptr &&
-           std::ranges::none_of(files.list(), [](const std::string& name) {
-             return disk::pack_named(name).has_value();
-           });
-  } catch (const disk::FileError&) {
-    return true;
+           !shows_packs(files);
   }
 
   // Returns false if that has failed.
@@ -164,6 +160,7 @@ Cataloguer::Cataloguer(Post& post, std::uint32_t term)
       books_(new Books{*post.disk, post.disk->files, post.disk->job,
                        CatalogWriter(post.disk->files, {post.disk->job, term},
                                      post.disk->owner_file, post.disk->keep)}) {
+  if (post.disk->members != nullptr) post.disk->members->await_catalog();
   start_batch();
 }
 

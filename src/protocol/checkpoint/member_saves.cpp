@@ -28,6 +28,12 @@ std::string_view prefix_in(const Name& name) {
 
 }  // namespace
 
+bool shows_packs(disk::Files& files) try {
+  return std::ranges::any_of(files.list(), [](const std::string& name) { return disk::pack_named(name).has_value(); });
+} catch (const disk::FileError&) {
+  return false;
+}
+
 Name MemberSaves::in_job(std::uint32_t member, const Name& own) const {
   if (own.text().empty()) return own;  // which stands for all of a rank's names
   return Name::of(shortened(prefix_for(members_.at(member)).append(own.text()), Name::kLongest));
@@ -67,6 +73,11 @@ void MemberSaves::note_catalog(const disk::Catalog* catalog) {
     catalogued_.emplace(prefix_in(name));
     has_stale_ |= retired_.contains(prefix_in(name));
   }
+}
+
+void MemberSaves::await_catalog() {
+  const std::lock_guard lock(mutex_);
+  has_stale_ |= has_earlier_saves;
 }
 
 bool MemberSaves::has_stale() const {

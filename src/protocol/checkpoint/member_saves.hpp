@@ -6,9 +6,12 @@
 #include <map>
 #include <mutex>
 
-#include "protocol/disk/catalog.hpp"
+#include "protocol/disk/contents.hpp"
 
 namespace tidelock::protocol::checkpoint {
+
+// False also if the folder cannot be listed.
+bool shows_packs(disk::Files& files);
 
 class MemberSaves {
  public:
@@ -17,6 +20,9 @@ class MemberSaves {
 
   // The members' names, in this run's order.
   explicit MemberSaves(std::vector<std::string> members) : members_(std::move(members)) {}
+
+  // Set before any store is made. The folder then needs a cataloguer even if no member saves.
+  bool has_earlier_saves = false;
 
   // What the job and its folder call that member's checkpoint. It is the same in every run, and
   // docs/internals/ensemble-format.md fixes it for every release.
@@ -30,6 +36,8 @@ class MemberSaves {
   std::vector<disk::Name> spent_in(const disk::Catalog& catalog) const;
   // What it has left there. Null if it can do no more about that.
   void note_catalog(const disk::Catalog* catalog);
+  // Until it has looked, any of the earlier saves may be stale.
+  void await_catalog();
   // That has saves of a member that is done.
   bool has_stale() const;
 

@@ -134,15 +134,18 @@ void CheckpointStore::spread_news() {
   calls_.machines_changed();
   copies_.machines_changed();
   notices_.machines_changed();
-  // The last one may have been expelled, and still be writing.
-  const std::uint32_t term = post_.cataloguer_term();
-  if (post_.disk != nullptr && post_.cataloguer(term) == post_.self &&
-      !post_.layout.is_aside(post_.self)) {
-    cataloguer(term);
-  }
+  take_folder_if_due();  // the last one may have been expelled, and still be writing
   for (auto& [name, registrar] : registrars_) registrar.machines_changed();
   review_names();
   tick();
+}
+
+void CheckpointStore::take_folder_if_due() {
+  const std::uint32_t term = post_.cataloguer_term();
+  if (post_.disk != nullptr && post_.cataloguer(term) == post_.self &&
+      !post_.layout.is_aside(post_.self) && !expelled()) {
+    cataloguer(term);
+  }
 }
 
 // The others have gone on as if this machine's lists were lost.

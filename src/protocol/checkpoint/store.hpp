@@ -34,6 +34,7 @@ class CheckpointStore {
   void set_seat_changes(std::uint32_t count) { post_.layout.set_seat_changes(count); }
   void set_established(std::uint32_t seats) { post_.layout.set_established(seats); }
   void spread_news();
+  void take_folder_if_due();  // as its cataloguer
   void write_off(MachineId machine) { post_.layout.write_off(machine); }
   void write_off_seat_changes(std::uint32_t count) { post_.layout.write_off_seat_changes(count); }
   // Not by the look-up of a name that opening a mirrored window makes.

@@ -438,6 +438,11 @@ bool CheckpointStores::is_drained() {
 }
 
 void CheckpointStores::tick() {
+  if (!std::exchange(has_ticked_, true) && members() != nullptr && members()->has_earlier_saves) {
+    for (std::uint32_t i = 0; i < by_slot_.size(); ++i) {
+      chores_.add([this, i](Turn& turn) { with_store(turn, SlotId{i}, &CheckpointStore::take_folder_if_due); });
+    }
+  }
   if (const std::size_t known = context_.directory.machines();
       std::exchange(machines_, known) != known) {
     machine_changed(static_cast<MachineId>(known - 1));

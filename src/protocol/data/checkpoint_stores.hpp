@@ -128,6 +128,7 @@ class CheckpointStores {
   std::atomic<std::uint64_t> settled_question_ = 0;
   std::size_t machines_;  // at the last tick
   std::size_t counted_changes_ = SIZE_MAX;
+  bool has_ticked_ = false;
   std::vector<std::atomic<Local*>> by_slot_;
   std::atomic<std::size_t> changes_ = 0;
   std::function<void()> awaiting_lists_;
