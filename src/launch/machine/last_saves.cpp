@@ -33,8 +33,8 @@ void LastSaves::end_job(const Json& verdict) {
 
 void LastSaves::begin() {
   if (std::exchange(has_begun_, true)) return;
-  engine_.note_saving_to_stop(true);
   engine_.pacer().ask_all(true);
+  engine_.note_saving_to_stop(true);  // a rank that sees this asks for its debts
   look();
 }
 

@@ -35,6 +35,7 @@ struct Wish {
   bool sound = true;
   bool is_window = false;  // the name's
   bool is_of_all_members = false;
+  bool is_needless = false;
   TaskRight right;
   std::uint64_t after = 0;  // as in wire::CheckpointClaim
 };
@@ -44,6 +45,7 @@ Wish combine(const Wish& lower, const Wish& higher) {
   both.sound &= higher.sound;
   both.is_window |= higher.is_window;
   both.is_of_all_members |= higher.is_of_all_members;
+  both.is_needless &= higher.is_needless;
   both.right = {lower.right.is_stale || higher.right.is_stale,
                 std::max(lower.right.queue, higher.right.queue)};
   both.after = std::max(lower.after, higher.after);
@@ -90,6 +92,7 @@ void JointCall::run(const char* name) {
     wish.is_window = comm_.rank() == 0 && is_window(request.name);
     wish.is_of_all_members = is_of_all_members(request.name);
     prepare();
+    wish.is_needless = is_needless;
     await_results_of_saves(request.name);
     if (right_to_name != nullptr) wish.right = right_to_name(request.name.text());
     if (is_save)
@@ -107,6 +110,7 @@ void JointCall::run(const char* name) {
   if (!error && wish.sound && !(wish.right.is_stale && is_save)) {
     if (is_save) note_saver(request.name, comm_.everyone);
     if (wish.is_of_all_members) request = for_task(request);
+    is_needless = wish.is_needless;
     request.call = wish.call;
     request.member = comm_.rank();
     request.members = comm_.size();

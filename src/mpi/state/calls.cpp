@@ -31,6 +31,7 @@ void State_offer(MPI_Comm comm, const char* name, MPI_Count step) {
 void State_save(MPI_Comm comm, const char* name, MPI_Count step) {
   Comm& members = intracomm_of(comm);
   state::StateCall(members, {.task = checkpoint::Task::kSave, .step = step}).run(name);
+  state::note_saved(checkpoint::Name::of(name));
   state::restart_interval(members, name);
 }
 

@@ -39,17 +39,20 @@ Error misfit(Comm& comm, const checkpoint::Name& name, const wire::CheckpointFac
 }  // namespace
 
 StateCall::StateCall(Comm& comm, const wire::CheckpointCall& its_request)
-    : JointCall(comm, its_request) {
+    : JointCall(comm, its_request), is_whole_world_(!comm.connection && std::cmp_equal(comm.size(), port::world_size())) {
   message::begin_call();
   enlist();
 }
 
 void StateCall::prepare() {
   request.arrays = describe(segment_.emplace().runs);
+  if (request.task == Task::kSave && request.in_background == 0 && is_whole_world_)
+ is_needless = has_saved_enough(request.name);
   if (request.task == Task::kRestore) request.excerpt.length = std::ssize(segment_->table);
 }
 
 void StateCall::take_part() {
+  if (is_needless) stand_by();
   join();
   if (result.outcome == Outcome::kFault) {
     throw Error(MPI_ERR_BUFFER, "an array that some rank has protected cannot be {}; was it freed?",

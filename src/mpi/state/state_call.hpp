@@ -14,6 +14,7 @@ class StateCall final : public checkpoint::JointCall {
   void prepare() override;
   void take_part() override;
 
+  const bool is_whole_world_;  // so no other rank needs these to go on
   std::optional<Segment> segment_;
 };
 

@@ -3,7 +3,9 @@
 #include <poll.h>
 
 #include <csignal>
+#include <set>
 
+#include "mpi/checkpoint/checkpoint_call.hpp"
 #include "mpi/checkpoint/task_names.hpp"
 #include "mpi/comm/comm.hpp"
 #include "mpi/port/channel.hpp"
@@ -15,6 +17,7 @@ namespace {
 bool is_enlisted = false;
 bool has_offers = false;
 pid_t enlisted_process = 0;
+auto& saved_while_stopping = *new std::set<wire::CheckpointName>;
 
 bool is_stopping() { return port::channel.page->is_saving_to_stop.load(); }
 
@@ -73,6 +76,21 @@ void stand_by_if_stopping() {
   if (has_offers || !is_stopping()) return;
   note_nothing_to_save({});
   port::wait_until([] { return has_offers || !is_stopping(); });
+}
+
+bool has_saved_enough(const wire::CheckpointName& name) {
+  if (!is_stopping() || !saved_while_stopping.contains(name)) return false;
+  checkpoint::CheckpointCall debts(
+      {.call = fresh_contexts(1), .task = wire::CheckpointTask::kAdvise});
+  return debts.await(nullptr).interval_ns >= 0;
+}
+
+void note_saved(const wire::CheckpointName& name) {
+  is_stopping() ? void(saved_while_stopping.insert(name)) : saved_while_stopping.clear();
+}
+
+void stand_by() {
+  port::wait_until([] { return !is_stopping(); });
 }
 
 }  // namespace tidelock::mpi::state

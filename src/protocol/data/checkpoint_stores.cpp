@@ -273,7 +273,9 @@ void CheckpointStores::pace(Turn& turn, Rank rank, const wire::CheckpointCall& c
   wire::CheckpointResult result{.call = call.call, .outcome = Outcome::kDone};
   // Then its store makes room, and other saves' bookings here must not hold it up.
   const bool may_wait = call.arrays.count != 0 && room_->is_large(call.offer.bytes);
-  if (call.task == Task::kAdvise) {
+  if (call.task == Task::kAdvise && call.name.text().empty()) {  // on any of its names
+    result.interval_ns = pacer_->owes_save(rank) ? -1 : 0;
+  } else if (call.task == Task::kAdvise) {
     Local& held = store_of(context_.directory.slot_of(rank));
     with_store(turn, held.slot, [&](CheckpointStore&) {
       held.caller = rank;
