@@ -52,6 +52,28 @@ def test_a_stopped_member_stays_held_until_it_is_resumed(ensemble):
     assert [each["name"] for each in report["groups"]] == ["member 0", "member 1", "member 2"]
 
 
+def test_a_run_that_goes_on_after_all_asks_again_for_the_last_writes(ensemble, points):
+    ensemble.hold.touch()
+    asked = points.hold("asked_for_last_writes")
+    order = points.hold("resuming_member")
+    run = ensemble.start("--members 2 -n 1 --machines 3 --slots 1", command=MODEL)
+    ensemble.await_running("0/1", "1/1")
+    ensemble.tool("stop", "--member", "0")
+    eventually(lambda: running(ensemble) == {"1"})
+    tool = ensemble.mpi.build / "bin/tidelock"
+    resume = ensemble.mpi.spawn(tool, "resume", "--member", "0", env=ensemble.own_jobs)
+    order.wait()
+    taken = points.watch("taking_member_order")
+    ensemble.hold.unlink()
+    asked.wait(2)  # by both other machines, of which the first has yet to answer
+    order.release()
+    taken.wait(2)
+    asked.release()
+    resume.wait(check=False)  # the held machine may answer that the member is done
+    ensemble.end(run, 0)
+    assert ensemble.done() == {"0": 2, "1": 1} and len(asked.arrivals()) >= 4
+
+
 def test_a_member_that_has_yet_to_start_can_be_held(ensemble):
     ensemble.hold.touch()
     run = ensemble.start("--members 3 -n 1 --slots 1", command=MODEL)

@@ -44,6 +44,7 @@ CASE(an_old_copy_makes_room_while_its_rank_goes_on) {
     for (MPI_Count step = 1; saved_step("run") == 0; sleep_for(0.01)) {
       model.set(step);
       CHECK_MPI(MPIX_State_offer(MPI_COMM_SELF, "run", step++));
+      if (step == 2) printf("rank 0 offers\n");
     }
   }
   announce_ready();

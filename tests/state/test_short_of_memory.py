@@ -4,7 +4,9 @@ import pytest
 
 from harness.cases import everyone, passed
 from harness.faults import Job
+from harness.known_issues import KNOWN_ISSUE, require
 from harness.process import eventually
+from launch.support import Tool
 from state.test_offers import EVERY_OFFER, events
 
 pytestmark = pytest.mark.unsanitized
@@ -26,6 +28,17 @@ def test_an_old_copy_makes_room_while_its_rank_goes_on(mpi):
     assert saves[0]["pause"] < saves[0]["seconds"]  # they are the same if it has waited
     job.strike("crash", 0)
     assert passed(job.processes[0].wait()) == [1, 2, 3]
+
+
+@KNOWN_ISSUE
+def test_it_does_so_too_for_a_save_that_is_asked_for(mpi, tmp_path, monkeypatch):
+    monkeypatch.setenv("TIDELOCK_RUN_DIR", str(tmp_path / "run"))
+    case, options = "an_old_copy_makes_room_while_its_rank_goes_on", ["--checkpoint-every", 1000]
+    job = mpi.start("state/short_of_memory", case, ranks=4, machines=4, options=options)
+    job.wait_for("^rank 0 offers$")
+    Tool(mpi)("save")
+    saves = eventually(lambda: events(job, "save")[1:])
+    require(saves[0]["pause"] < saves[0]["seconds"], saves[0])
 
 
 @pytest.mark.parametrize("offers", [0, 1])

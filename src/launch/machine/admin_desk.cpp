@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
+#include "base/point.hpp"
 #include "launch/ensemble/ensemble.hpp"
 #include "launch/machine/accountant.hpp"
 #include "launch/machine/last_saves.hpp"
@@ -138,8 +139,12 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
   if (type == "plan") return {{"plan", plan_}, {"self", self_}, {"seconds", seconds_run()}};
   if (type == "try_folder" && ensemble_ != nullptr) return {{"syncs", ensemble_->try_folder()}};
   if (type == LastSaves::kQuestion && last_saves_ != nullptr) return last_saves_->answer(request);
-  if (type == Ensemble::kLastWrites && ensemble_ != nullptr) return ensemble_->write_last_saves();
+  if (type == Ensemble::kLastWrites && ensemble_ != nullptr) {
+ point("asked_for_last_writes");
+ return ensemble_->write_last_saves();
+}
   if (type == "member") {
+    point("taking_member_order");
     return ensemble_ != nullptr ? ensemble_->take_order(request)
                                 : Json{{"error", "only a run of tidelock ensemble has members"}};
   }

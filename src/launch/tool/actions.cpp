@@ -1,6 +1,7 @@
 #include "launch/tool/actions.hpp"
 
 #include "base/format.hpp"
+#include "base/point.hpp"
 #include "launch/link/survey.hpp"
 #include "launch/watch/printable.hpp"
 #include "launch/watch/words.hpp"
@@ -81,6 +82,7 @@ std::string stop_member(const Contact& contact, const std::string& member) {
 std::string resume_member(const Contact& contact, const std::string& member) {
   if (!order_for_member(contact, member, "spare"))
     return formatted("member {} was not held back", printable(member));
+  point("resuming_member");
   order_for_member(contact, member, "resume");
   return formatted("member {} is resumed", printable(member));
 }
