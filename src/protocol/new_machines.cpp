@@ -73,7 +73,8 @@ void Machine::seat_changed(std::uint32_t index) {
     if (change.machine != self_ && change.is_return) {
       host_.seated_again(change.machine);
     } else if (change.machine != self_) {
-      host_.set_aside(change.machine, is_alone ? std::optional(LifelineWord{index + 1}) : std::nullopt);
+      host_.set_aside(change.machine,
+                      is_alone ? std::optional(LifelineWord{index + 1}) : std::nullopt);
     }
     stores_.set_seat_changes(index + 1);
     if (change.machine == self_) stores_.reveal_crashes();

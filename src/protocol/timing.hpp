@@ -66,7 +66,7 @@ inline constexpr Time kWriteWindowEvery = 10s;  // a mirrored one that has been 
 
 // The holders of a mirrored window: see mirror::Pings.
 inline constexpr Time kPingEvery = 80ms;
-inline constexpr Time kLateAfter = 250ms;  // and twice the worst recent round trip
+inline constexpr Time kLateAfter = 250ms;          // and twice the worst recent round trip
 static_assert(kLongestStep + kTick < kLateAfter);  // a machine's own stall makes no other late
 
 // The roll call.

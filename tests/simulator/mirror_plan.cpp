@@ -29,10 +29,11 @@ Plan brief_cut_plan(Random& random, std::size_t machines, std::size_t victims, T
                          .machines = plan.nobody().set(outage.machines.find_first()),
                          .others = crash.machines});
   if (victims == 2) return plan;
-  plan.faults.push_back({.kind = Fault::Kind::kKill,
-                         .at = outage.end() + random.between(0s, 200ms),
-                         .machines = plan.nobody().set(outage.machines.find_next(outage.machines.find_first())),
-                         .others = plan.nobody()});
+  plan.faults.push_back(
+      {.kind = Fault::Kind::kKill,
+       .at = outage.end() + random.between(0s, 200ms),
+       .machines = plan.nobody().set(outage.machines.find_next(outage.machines.find_first())),
+       .others = plan.nobody()});
   return plan;
 }
 

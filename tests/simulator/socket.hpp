@@ -39,7 +39,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::function<void()> on_readable;
   bool is_established = false;  // its engine has finished the handshake
   bool resets_on_close = false;
-  std::size_t peer_knows = 0;  // machines, by its greeting
+  std::size_t peer_knows = 0;    // machines, by its greeting
   std::uint32_t peer_fence = 0;  // likewise
 
  private:

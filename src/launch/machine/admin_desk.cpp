@@ -140,9 +140,9 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
   if (type == "try_folder" && ensemble_ != nullptr) return {{"syncs", ensemble_->try_folder()}};
   if (type == LastSaves::kQuestion && last_saves_ != nullptr) return last_saves_->answer(request);
   if (type == Ensemble::kLastWrites && ensemble_ != nullptr) {
- point("asked_for_last_writes");
- return ensemble_->write_last_saves();
-}
+    point("asked_for_last_writes");
+    return ensemble_->write_last_saves();
+  }
   if (type == "member") {
     point("taking_member_order");
     return ensemble_ != nullptr ? ensemble_->take_order(request)

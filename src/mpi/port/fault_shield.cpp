@@ -33,7 +33,7 @@ void on_fault(int signal, siginfo_t* info, void* context) {
   const bool was_sent = info == nullptr || info->si_code <= 0;
   if (!was_sent && landing != nullptr) siglongjmp(*landing.exchange(nullptr), 1);
   if (!was_sent && signal == SIGSEGV && info->si_code == SEGV_MAPERR && deputy::is_this_thread)
- deputy::halt();
+    deputy::halt();
   const struct sigaction action = next_action(signal);
   if (action.sa_handler == SIG_IGN && was_sent) return;
   if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) {

@@ -39,7 +39,8 @@ Error misfit(Comm& comm, const checkpoint::Name& name, const wire::CheckpointFac
 }  // namespace
 
 StateCall::StateCall(Comm& comm, const wire::CheckpointCall& its_request)
-    : JointCall(comm, its_request), is_whole_world_(!comm.connection && std::cmp_equal(comm.size(), port::world_size())) {
+    : JointCall(comm, its_request),
+      is_whole_world_(!comm.connection && std::cmp_equal(comm.size(), port::world_size())) {
   message::begin_call();
   enlist();
 }
@@ -47,7 +48,7 @@ StateCall::StateCall(Comm& comm, const wire::CheckpointCall& its_request)
 void StateCall::prepare() {
   request.arrays = describe(segment_.emplace().runs);
   if (request.task == Task::kSave && request.in_background == 0 && is_whole_world_)
- is_needless = has_saved_enough(request.name);
+    is_needless = has_saved_enough(request.name);
   if (request.task == Task::kRestore) request.excerpt.length = std::ssize(segment_->table);
 }
 

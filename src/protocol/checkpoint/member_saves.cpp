@@ -29,7 +29,8 @@ std::string_view prefix_in(const Name& name) {
 }  // namespace
 
 bool shows_packs(disk::Files& files) try {
-  return std::ranges::any_of(files.list(), [](const std::string& name) { return disk::pack_named(name).has_value(); });
+  return std::ranges::any_of(
+      files.list(), [](const std::string& name) { return disk::pack_named(name).has_value(); });
 } catch (const disk::FileError&) {
   return false;
 }

@@ -60,7 +60,9 @@ void fields(auto& io, Is<NewsItem> auto& s) {
   io(s.kind, s.subject, s.detail, s.version);
   if (s.kind == NewsItem::Kind::kRevoked || s.kind == NewsItem::Kind::kWorld) io(s.report);
 }
-void fields(auto& io, Is<NewsBatch> auto& s) { io(s.first, s.items, s.end, s.machines, s.placed_in); }
+void fields(auto& io, Is<NewsBatch> auto& s) {
+  io(s.first, s.items, s.end, s.machines, s.placed_in);
+}
 void fields(auto& io, Is<LostMachine> auto& s) { io(s.machine, s.expelled); }
 void fields(auto& io, Is<MachineSet> auto& s) { io(s); }
 void fields(auto& io, Is<OutlivedLosses> auto& s) { io(s.digits, s.final, s.absent, s.lacking); }

@@ -27,7 +27,7 @@ class Gossip {
     std::function<void(Bytes amendment, std::size_t machines_before)> amended;
     std::function<void(const Admission&)> add_machine;  // to the directory
     std::function<void()> write_off_failures;           // see establishing.cpp
-    std::function<void()> views_lost;  // ahead of the crashes of all who knew them
+    std::function<void()> views_lost;                   // ahead of the crashes of all who knew them
     const WorldProgress& progress;                      // rides on heartbeats
   };
 

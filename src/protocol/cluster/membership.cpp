@@ -51,7 +51,7 @@ struct Membership::Parts {
         return wish.name == decided.name && wish.version <= decided.version;
       });
       if (chronicle.placed(decided))
- calls.emplace_back([=, this] { host.placed(decided, gossip.placed_in()); });
+        calls.emplace_back([=, this] { host.placed(decided, gossip.placed_in()); });
     }
     for (; seat_changes < directory.seat_changes(); ++seat_changes)
       calls.emplace_back([this, index = seat_changes] { host.seat_changed(index); });

@@ -95,7 +95,8 @@ struct Welcome {
   std::vector<std::vector<std::byte>> parts;
 };
 
-// What a machine must be told before a connection proves the sender's crash to it. Zero says nothing.
+// What a machine must be told before a connection proves the sender's crash to it. Zero says
+// nothing.
 struct LifelineWord {
   std::uint32_t seat_changes = 0;  // that many have set it aside
   std::uint32_t fence = 0;         // it must have this view: see mirror::Host::fence()

@@ -442,7 +442,9 @@ bool CheckpointStores::is_drained() {
 void CheckpointStores::tick() {
   if (!std::exchange(has_ticked_, true) && members() != nullptr && members()->has_earlier_saves) {
     for (std::uint32_t i = 0; i < by_slot_.size(); ++i) {
-      chores_.add([this, i](Turn& turn) { with_store(turn, SlotId{i}, &CheckpointStore::take_folder_if_due); });
+      chores_.add([this, i](Turn& turn) {
+        with_store(turn, SlotId{i}, &CheckpointStore::take_folder_if_due);
+      });
     }
   }
   if (const std::size_t known = context_.directory.machines();

@@ -66,7 +66,7 @@ class Mirrors final : Post {
     Id id = 0;
     Placement placement;
     Reign reign = 0;
-    bool is_at_risk = false;         // it has lost a copy, which is yet to be made again
+    bool is_at_risk = false;    // it has lost a copy, which is yet to be made again
     bool may_be_stale = false;  // since placements were lost, its name has not been found lost
     std::uint32_t fence = 0;  // the view without which a machine could serve an old copy, or zeros
     std::optional<Time> deposed_at;  // as the host, not long ago
