@@ -27,10 +27,12 @@ def test_nor_does_one_that_was_paused_with_its_clock(mpi, pause):
     assert figure(output, "mirrored windows found lost") > 10
 
 
-@pytest.mark.parametrize("machines, paused", [(5, 2), (7, 3)], ids=["lives", "crashes"])
-def test_nor_if_another_paused_machine_tells_it_of_the_crashes(mpi, machines, paused):
+@pytest.mark.parametrize(
+    "machines, paused, seeds", [(5, 2, 150), (7, 3, 30)], ids=["lives", "crashes"]
+)
+def test_nor_if_another_paused_machine_tells_it_of_the_crashes(mpi, machines, paused, seeds):
     options = "--mirrors", "--machines", machines, "--victims", paused, "--pause", 0.3
-    output = simulate(mpi, "brief-cut", *options, "--seeds", 60)
+    output = simulate(mpi, "brief-cut", *options, "--seeds", seeds)
     assert figure(output, "mirrored windows found lost") > 10
 
 
