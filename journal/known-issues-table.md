@@ -5,7 +5,7 @@ The pages on operating Tidelock and on the parts of MPI had 26,000 words, and th
 
 ## The list
 
-A model went through those three places, `tests/cases/open`, and every test that is marked as expected to fail. [The page](../docs/known-issues.md) now has a row for each fault, 100 in all.
+A model went through those three places, `tests/cases/open`, and every test that is marked as expected to fail. [The page](../docs/known-issues.md) now has a row for each fault.
 
 - Some faults with a test that is expected to fail were in neither list. The old copy of a mirrored window that a paused machine can serve was told only on that feature's page. Others were filed as limits, such as a save that `scancel` loses under a direct `srun`.
 - Most remedies are what the case's `control` does. The others follow from the cause, and were not run.
