@@ -22,7 +22,7 @@ struct Standing {
   Time since{};  // when they started, or began a task afresh
   std::int64_t step = -1;
   std::uint64_t steps = 0;
-  Time stepped_at{};  // about when the last step was made
+  Time stepped_at{};     // about when the last step was made
   Time recovering_at{};  // when one was last seen in a restore, or another call that recovers
   std::string name;
   std::optional<Mark> saved;
