@@ -114,7 +114,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [ensemble-recovery](ensemble-recovery.md) | The ensemble's first design for recovery |
 | [storm-on-teams](storm-on-teams.md) | Goodput on teams at a loss every 60, 15 and 8 s, beside the old design, and one real pod |
 | [dense-storm](dense-storm.md) | The dense job on teams at full size: two storms, two calm runs, and where their time went |
-| [full-saves](full-saves.md) | Saving 9 GB a machine: what it costs, fresh pages, and no save before a task's end |
+| [full-saves](full-saves.md) | Saving 9 GB a machine: what it costs, fresh pages, no save before a task's end, and a restore through a second loss |
+| [full-calm](full-calm.md) | Why that job was half idle: bound ranks, and the meetings of offers |
 | [full-storm](full-storm.md) | 4,096 ranks of 256 MiB on real machines, while one is lost every minute |
 | [moving-teams](moving-teams.md) | Moving teams off a machine that is not sick, but sets their pace |
 | [restart-phases](restart-phases.md) | Where the restart of a pod goes on real machines, and why fuller views did not shorten it |
@@ -936,6 +937,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | | [scattered-partners](paths/scattered-partners.patch) | Four partners for a machine's second copies | [full-saves](full-saves.md) |
 | | [wider-throttle](paths/wider-throttle.patch) | At least 2 MiB of copies under way | [full-saves](full-saves.md) |
 | | [rotating-listener](paths/rotating-listener.patch) | The listener's work goes round the cores | [full-saves](full-saves.md) |
+| | [calm-modes](paths/calm-modes.patch) | Binding, time slices and meetings that change within one run | [full-calm](full-calm.md) |
 | Membership | [full-before-complaint](paths/full-before-complaint.patch) | A free grade only for a machine that was full before the complaint | [deaf_sender](bugs/deaf_sender.md) |
 | | [expel-unless-last-copy](paths/expel-unless-last-copy.patch) | Early expulsion of two machines, unless a last copy would go | [overlapping-silences](overlapping-silences.md) |
 | Within a machine | [local-bounds](paths/local-bounds.patch) | The programs that timed bare copies | [gate-steps](gate-steps.md) |

@@ -31,6 +31,8 @@ One team of 256 ran on eight virtual machines of eight cores. [A patch](paths/ca
 - **A team's ranks may run on any core of their NUMA node,** if there are more than one and fewer than eight to a core, and the job has real hosts (`32ea8b88`). The workers stay bound, one to a core. `--bind-to none` would have left one worker for all.
 - **Offers meet two offers later,** as far as that fits into 2 s (`126b34f0`). `tidelock save` promises 2 s and two offers, and steps of over a second meet at every offer as before.
 
+Together they gain **27%**. Whole builds took turns on eight machines, with one member of 64 steps and the same answer: 1.73, 1.76 and 1.78 steps a second became 2.25, 2.15 and 2.31.
+
 A vote that is begun at one offer and read at a later one would gain the other half of the meetings' cost, about 7%. It was not built, since it changes what an offer does when a rank fails.
 
 ## What it costs with short steps

@@ -51,6 +51,36 @@ No call says how long a task is. A task is taken to end at the last one's step, 
 
 The first cost is now guessed from the bytes of the whole machine, since its ranks share cores and link. For Full that gives 18 s where it gave 4.5. Neither change's gain in goodput was measured by itself.
 
+### No such save in a first task either
+
+In [the first storm](full-storm.md), 6 points went to saves of first tasks, whose end nobody knew. Three guesses were changed (`126b34f0`):
+
+- Work with no known end is taken to last as long again as it has. For a save that is safe at once, that bars only the intervals under 0.7 of Young's.
+- Until a save has been timed, a machine is taken to send 60 MB/s. A save that its task cut short no longer counts as timed.
+- A large state's first cost is twice the guess above, or 37 s for Full, which is what was measured.
+
+With a loss each minute, Full's first save now comes after about 280 s, where it came after 95 to 280. Endless members lose little by that, since their best interval is 260 s.
+
+## A restore of this size, through a second loss
+
+One team of 256 ran on eight machines with spares. After its first save was safe, a machine was crashed, and 18 s later another, in the middle of the restore.
+
+| | First run, at `32ea8b88` | Second run, just before `03f23376` |
+|---|---|---|
+| The save | With `--checkpoint-every 50` | By `tidelock save`, with default settings |
+| Its pause, and until it was safe, s | 19, 251 | 6.4, 95 |
+| The second loss | The replacement | Another of the team's machines |
+| From that until the team computed, s | About 87 | 33 |
+| The answer | The run was given up: see below | **The same** as that member's in the calm run at full size |
+
+**Healthy machines send at the link's limit, and a save waits for the others.** In the first run a healthy one sent its 9.2 GB at 160 MB/s, where raw TCP does 60 to 180 with traffic each way. The hypervisor took 55% of another, which sent at 41 MB/s and had 5% of its cores idle. The team left that machine at its restart, and so the restore waited for it too.
+
+The first run also showed three faults.
+
+- Its `restarted` event said 0.8 s, since it stopped waiting for a restore after a minute. That is fixed (`03f23376`).
+- **Later saves blocked the team for 65 to 130 s each, and then failed.** Nine machines cannot hold two saves of one such team, [as is known](short-of-memory.md#what-stands-in-the-way). But the save finds that out only by filling them, down to 13 MiB, and the fixed interval had it try again after 20 s. The team kept a sixth of its rate. Nothing was killed, and the last save stayed. This is open. A registrar that was refused all bookings knows enough to fail the save at once.
+- Meanwhile `tidelock status` said both that saves took all the time, and that the ranks were in a deadlock. This is open too.
+
 ## What was tried and left out
 
 | Design | Result |
@@ -63,6 +93,6 @@ The first cost is now guessed from the bytes of the whole machine, since its ran
 ## What stands in the way
 
 - **The bytes.** Noise shrinks by 15% at best, and each byte costs about 10 ns of some core. Only a design that does not send the state, such as one that logs strips and computes a lost tile again, could be several times cheaper.
-- **A save waits for its slowest sender.** We do not know why a busy machine sends so much less than raw TCP can. Its worker, which shares a core with four ranks, is the guess.
+- **A save waits for its slowest sender,** which is the machine that loses most to the hypervisor. Its tunnel and its engine compete with ranks that are never idle.
 - **A second save can block.** With three teams, two spares and a save every 40 s, one team paused for 66 s. Its machines had under 0.5 GiB free for a minute, and none was killed.
-- A team's first task, and that of a new attempt, has no known end. So it is saved too often.
+- A team's first task, and that of a new attempt, has no known end. So a slow team may still begin a save too late.

@@ -95,3 +95,8 @@ Against the long calm run, 22 points are lost.
 **What stands in the way is the price of a save.** It took 120 and 133 s until safe, and a member lasts 180 to 320 s. So a strike costs half a member, or 12 points, with or without saves. For 90%, 8 GB would have to leave each machine in about 20 s, at a cost of 2 s.
 
 The calm job is at half of the bound, with half of its cores idle. The bound adds up all machines, while a team goes at the pace of its slowest. Its meetings for offers are where the others wait.
+
+## The question for a second run
+
+The first run compared only half of its answers, and its calm rate came from runs of other lengths. Since then [the calm job is faster](full-calm.md), and [first tasks begin no useless saves](full-saves.md#no-such-save-in-a-first-task-either).
+Are all answers of a storm right, and what goodput is left? By arithmetic it is 87%. One team cannot say, since the slowest of 16 teams and the losses of 132 machines set both figures. It takes a calm run and a storm of 48 members each, so that ten losses come while all teams have work.
