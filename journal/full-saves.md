@@ -78,8 +78,8 @@ One team of 256 ran on eight machines with spares. After its first save was safe
 The first run also showed three faults.
 
 - Its `restarted` event said 0.8 s, since it stopped waiting for a restore after a minute. That is fixed (`03f23376`).
-- **Later saves blocked the team for 65 to 130 s each, and then failed.** Nine machines cannot hold two saves of one such team, [as is known](short-of-memory.md#what-stands-in-the-way). But the save finds that out only by filling them, down to 13 MiB, and the fixed interval had it try again after 20 s. The team kept a sixth of its rate. Nothing was killed, and the last save stayed. This is open. A registrar that was refused all bookings knows enough to fail the save at once.
-- Meanwhile `tidelock status` said both that saves took all the time, and that the ranks were in a deadlock. This is open too.
+- **Later saves blocked the team for 55 to 115 s each, and then failed.** Nine machines cannot hold two saves of one such team, [as is known](short-of-memory.md#what-stands-in-the-way). But the save finds that out only by filling them, down to 13 MiB, and the fixed interval had it try again after 20 s. The team kept a sixth of its rate. Nothing was killed, and the last save stayed. This is open, and has no test. Failing at once when the bookings are refused might do, if no save that would fit is ever refused so.
+- Meanwhile `tidelock status` said both that saves took all the time, and that the ranks were in a deadlock. This is open too, with no test.
 
 ## What was tried and left out
 
