@@ -44,6 +44,7 @@ class MembershipTest : public testing::Test {
     void rank_evicted(Rank /*rank*/) override { ++evictions; }
     void dismiss_ranks() override { ++dismissals; }
     void views_lost() override { has_lost_views = true; }
+    void placed(const mirror::Placement&, std::uint32_t /*view*/) override { ++placements; }
     void job_ended(const Verdict& result) override { verdict = result; }
 
     MembershipTest& test;
@@ -55,6 +56,7 @@ class MembershipTest : public testing::Test {
     int changes = 0;
     int dismissals = 0;
     int evictions = 0;
+    int placements = 0;
     std::vector<Rank> failed;
     std::vector<ContextId> revoked;
     bool finalized = false;
@@ -91,6 +93,9 @@ class MembershipTest : public testing::Test {
       if (unheard_.contains(from) && !unheard_.contains(to)) continue;
       if (without_news_.contains(to) &&
           cluster::decode(bytes, machines_[to].directory).value().news)
+        continue;
+      if (without_views_.contains(to) &&
+          cluster::decode(bytes, machines_[to].directory).value().view)
         continue;
       at(to).receive(from, bytes, now_ - machines_[to].slept);
     }
@@ -167,6 +172,7 @@ class MembershipTest : public testing::Test {
   std::set<MachineId> deaf_;          // everybody hears them, but they hear only each other
   std::set<MachineId> unheard_;       // they hear everybody, but only they hear each other
   std::set<MachineId> without_news_;  // they hear everything else
+  std::set<MachineId> without_views_;
 };
 
 TEST_F(MembershipTest, AHealthyJobEndsWithoutWaitingForATick) {
@@ -304,6 +310,22 @@ TEST_F(MembershipTest, TheSurvivorOfTwoCarriesOnAfterAConfirmedCrash) {
   run(20s);
   at(1).announce_progress(finished({.initialized = true, .noticed = true}), now_);
   expect_verdict(0, "");
+}
+
+TEST_F(MembershipTest, TheSurvivorOfTwoLosesNoPlacementWithTheOther) {
+  start(2, 1, kTolerant);
+  without_views_ = {1};
+  at(1).wish_placements({{.name = "a", .version = 1, .holders = {0, 1}}}, now_);
+  deliver();
+  ASSERT_EQ(machines_[0].placements, 1);
+  ASSERT_EQ(machines_[1].placements, 0);
+  isolated_ = {0};
+  at(1).note_fence(0, 1, now_);
+  at(1).crash_confirmed(0, now_);
+  run(1s);
+  EXPECT_EQ(at(1).state(0), MachineState::kCrashed);
+  EXPECT_EQ(machines_[1].placements, 1);
+  EXPECT_FALSE(machines_[1].has_lost_views);
 }
 
 // m4 misses a placement. m3 does not, and is the only one to see the crashes of the first three.

@@ -213,7 +213,8 @@ void Gossip::review_early_crashes(Time now) {
     if (machine < awaited.size()) awaited[machine] = !roster_.final()[machine];
   }
   if (awaited.none() || !(awaited | roster_.final()).set(self_).all()) return;
-  owner_.views_lost();
+  // One of two has voted for whatever the other decided, and will decide the same.
+  if (views_.members().count() > 2 || !views_.electorate()[self_]) owner_.views_lost();
   learn_crashes(awaited, 0, now);
 }
 
