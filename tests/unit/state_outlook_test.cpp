@@ -20,6 +20,13 @@ TEST(StateOutlook, MeetsWithinTheIntervalAndGrowsSlowly) {
   EXPECT_EQ(next_stride(10, 0s, 600s), 80);
 }
 
+TEST(StateOutlook, SlowStepsMeetWhenASaveIsDue) {
+  EXPECT_EQ(next_stride(4, 2s, longest_gap(3s, 0s)), 4);
+  EXPECT_EQ(next_stride(4, 2s, longest_gap(3s, 2s)), 2);
+  EXPECT_EQ(next_stride(4, 2s, longest_gap(600s, 599s)), 2);
+  EXPECT_EQ(longest_gap(100ms, 40ms), 100ms);
+}
+
 TEST(StateOutlook, ASaveHelpsOnlyFromWhenItIsSafeUntilTheEnd) {
   EXPECT_EQ((Outlook{100s, 3, 20s, 6e9}.useful()), 280s);
   EXPECT_EQ((Outlook{100s, 0.125, 20s, 6e9}.useful()), 0s);

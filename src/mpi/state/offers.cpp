@@ -236,8 +236,9 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
   const bool is_due = vote.is_asked || vote.since_save + period / 2 >= vote.interval;
   series.is_put_off = is_due && !vote.is_saving && !save_in_turn(comm, offers, offer, vote);
   if (is_due && !vote.is_saving && !series.is_put_off) series.saved_at = now;
-  series.left = series.stride =
-      next_stride(series.stride, vote.since_meeting, vote.is_asked ? kMeetEvery : vote.interval);
+  const Time longest =
+      vote.is_asked ? kMeetEvery : longest_gap(vote.interval, is_due ? 0s : vote.since_save);
+  series.left = series.stride = next_stride(series.stride, vote.since_meeting, longest);
   series.met_at = read_clock();
 }
 

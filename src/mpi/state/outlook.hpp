@@ -25,6 +25,11 @@ inline std::int64_t next_stride(std::int64_t stride, Time spent, Time longest) {
   return std::max<std::int64_t>(static_cast<std::int64_t>(next), 1);
 }
 
+// So that the later meetings of slow steps do not stretch the interval between saves.
+inline Time longest_gap(Time interval, Time since_save) {
+  return std::min(interval, std::max(interval - since_save, kMeetEvery));
+}
+
 struct Outlook {
   Time age{};                      // of the series
   std::optional<double> to_come;   // its steps over those so far, if its end is known
