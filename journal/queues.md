@@ -4,7 +4,7 @@ A queue had to be library code over a mirrored window: lock, draw with an atomic
 
 ## No lock across a round trip
 
-The obvious queue locks, reads the table, decides, writes and unlocks. [Earlier figures](../docs/performance.md) give such an epoch 300 to 10,000 a second, and a lock, an atomic and an unlock in one packet 63,000. 1,024 first takes would need 0.1 to 3 s.
+The obvious queue locks, reads the table, decides, writes and unlocks. [Earlier figures](figures-of-earlier-commits.md) give such an epoch 300 to 10,000 a second, and a lock, an atomic and an unlock in one packet 63,000. 1,024 first takes would need 0.1 to 3 s.
 Worse, a holder whose machine falls silent keeps every team waiting for 4 s, and a loss should cost other teams nothing. A packet that arrives whole is never a holder for any length of time.
 
 So every epoch is a list of operations that depend on no read of the same epoch. MPI has no indirect store, so an epoch cannot draw a number and also record who drew it. That makes the draw a hint, and a compare-and-swap in a second epoch the authority.

@@ -45,7 +45,7 @@ Groups computed again 3 to 7 s after a crash. A machine used 2.5 of its 4 GB. On
 
 ## 500 machines
 
-[The manual](../docs/performance.md#large-jobs) has the table. Both questions got a yes, at half the machines.
+[The earlier figures](figures-of-earlier-commits.md#large-jobs) have the table. Both questions got a yes, at half the machines.
 
 - The 4,096 ranks gave `dba70347db3a6e83` twice, as they did on 1,000 machines [in the second set of runs](real-machines-2.md). The 65,536 gave `a4bd8e3a00c5079e` twice. Nothing had to be fixed for that size.
 - After the first loss, the smaller job's worst second was 97% of its median, until groups ran out of work.
