@@ -188,7 +188,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [independent-workloads](independent-workloads.md) | Programs written without sight of the benchmark, and why they gain less |
 | [figures-beside-releases](figures-beside-releases.md) | An earlier comparison with them, and which rows were slower than 0.4.0 |
 | [costs-of-the-full-size-work](costs-of-the-full-size-work.md) | Which rows that work slowed, and State, mirrored windows and queues from each language |
-| [figures-after-the-fixes](figures-after-the-fixes.md) | The runs behind the manual's comparison with the peers |
+| [figures-of-earlier-commits](figures-of-earlier-commits.md) | The manual's figures before it was cut down to one commit: large jobs, bare sockets, slow machines and more |
+| [figures-after-the-fixes](figures-after-the-fixes.md) | The runs behind an earlier comparison with the peers |
 | [figures](figures.md) | That comparison before the fixes of 0.2.0 |
 | [figures-before](figures-before.md) | Earlier figures for that comparison |
 | [speed](speed.md) | What went wrong in taking those |
