@@ -30,3 +30,8 @@ def test_a_machine_that_cannot_send_notices_the_silence_in_time(mpi):
 @KNOWN_ISSUE
 def test_no_call_waits_long_on_a_machine_that_wakes_in_a_minority(mpi):
     require_never(mpi, "has been blocked", 70570, "worlds", "--saves", "--mirrors")
+
+
+@KNOWN_ISSUE
+def test_no_checkpoint_call_takes_long_where_few_packets_are_lost(mpi):
+    require_never(mpi, "a checkpoint call of rank", 91276, "worlds", "--saves", "--mirrors")
