@@ -144,7 +144,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [collective-algorithms](collective-algorithms.md) | How the collectives are built |
 | [same-bits](same-bits.md) | Sums that do not depend on where ranks lie |
 | [costs-of-large-communicators](costs-of-large-communicators.md) | Splits, groups, all-to-all calls and idle links at thousands of ranks |
-| [age](age.md) | Erasing old attempts, a welcome that does not grow, and what still does |
+| [age](age.md) | Erasing old attempts, a welcome that does not grow, 18 hours of losses, and what still grows |
 | [costs-that-grow](costs-that-grow.md) | The costs that grow with a job's size or age, measured against their targets |
 | [collectives-under-failure](collectives-under-failure.md) | When a collective gives up |
 | [files](files.md) | MPI-IO |

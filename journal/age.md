@@ -1,7 +1,8 @@
 # Making a job's age cost nothing
 
 **Problem.** An 18-hour storm starts 138,000 attempts with 2.2 million ranks, on 1,080 new machines. The [directory](directory.md) only grew, every amendment was kept, and a new machine replayed them all.
-`docs/worlds.md` has the result. **Attempts of teams now cost next to nothing that lasts. Lost machines still do, and so do respawns and members of an ensemble.**
+`docs/internals/worlds.md` has the result. **Attempts of teams now cost next to nothing that lasts. Lost machines still do, and so do respawns and members of an ensemble.**
+The example [takes 18 hours' losses](#eighteen-hours-of-losses) with a calm run's answer, but "nothing may grow" is not met: an engine gains about 20 MB, and a join 0.2 to 0.5 s.
 Alternatives without numbers were not built.
 
 ## What grew
@@ -51,7 +52,7 @@ A sponsor that has been expelled gives no welcome: it accepts the view that remo
 
 ## Measured
 
-All runs had 8 teams of 8 on four stand-ins, with a queue, saves and a checkpoint folder. They shared four cores with tests, on a host whose load was 90 to 180, so trust the memory and not the times. Each ran once.
+These runs had an earlier load, whose steps only slept. They had 8 teams of 8 on four stand-ins, with a queue, saves and a checkpoint folder. They shared four cores with tests, on a host whose load was 90 to 180, so trust the memory and not the times. Each ran once.
 The old engine has been in the job from its start, and the new one has just joined. Memory is in KiB. The full storm's 2.2 million ranks would take hours here, and were not run.
 
 **Many attempts** (`--losses 8 --kills 40`), before and after, side by side:
@@ -79,12 +80,83 @@ At the release, `mpiexec` had 123 MB after 1,080 losses.
 
 In the simulator, 1,150 seeds of `team-joins` erased 177,000 worlds and 1,500 seeds of `joins` passed, with no failure.
 
+## Eighteen hours of losses
+
+`bench/age.py` now strikes the example: 8 teams of 8 that each span four stand-ins, with a spare, a queue, a save every 0.2 s and a checkpoint folder. The next loss comes once every team has saved again. A killed machine has been replaced beforehand, and a silenced one comes back by itself.
+After the last loss the job gets `SIGTERM`, and another finishes the members from the folder. Each run was made once. All but A shared six cores with each other, on a host whose load was 30 to 45.
+
+| Run | Build | Crashes, silences | Stops on the way | Took | The answer |
+|---|---|---|--:|--:|---|
+| A | Before the fixes, alone on eight cores | 540, 540 | 0 | 52 min | Not seen: the machine was given back with about nine tenths of the members done |
+| B | Before | 540, 540 | 3 | 52 min | The calm run's, for 8,192 members |
+| C | Before | One in eight silent | 0 | 21 min | None: `tidelock fault` failed after about 825 losses |
+| D | After | 990, 90 | 0 | 23 min | The calm run's, for 4,096 members |
+| E | After | 1,080, 0 | 0 | 15 min | The calm run's, for 1,500 members |
+
+E was a script of its own, with four teams of four on six network namespaces. Each host had its own `mpiexec --self`, was killed at random, and came back under its old name with `--join`. A, B and D reported no checkpoint as lost, and no machine was expelled that had not been silenced. In E we checked only the joins and the answer.
+
+Times are the median and the worst since the row above, in ms. A restart leaves out the silence. Memory is a process's own, in KiB.
+
+| | Lost | Restart | Join | First save | `mpiexec` | Old engine | New engine | Shared | Folder: files, MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| A | 0 | | | 6, 23 | 312 | 12,344 | 3,876 | 9,412 | 11, 15 |
+| | 135 | 73, 223 | 183, 244 | 7, 39 | 1,396 | 19,140 | 4,376 | 9,324 | 17, 16 |
+| | 270 | 72, 108 | 219, 290 | 7, 44 | 1,856 | 21,204 | 4,140 | 9,788 | 22, 20 |
+| | 540 | 74, 270 | 327, 412 | 8, 167 | 3,952 | 26,020 | 5,880 | 9,812 | 34, 43 |
+| | 675 | 74, 844 | 379, 857 | 8, 374 | 5,040 | 26,940 | 6,988 | 9,836 | 48, 59 |
+| | 810 | 74, 131 | 447, 609 | 9, 306 | 5,852 | 29,752 | 8,980 | 9,820 | 67, 88 |
+| | 1,080 | 88, 189 | 658, 874 | 13, 332 | 6,232 | 34,164 | 10,092 | 9,692 | 109, 155 |
+| B | 0 | | | 5, 11 | 408 | 11,964 | 4,004 | 11,108 | 11, 15 |
+| | 270 | 150, 396 | 203, 364 | 8, 3,512 | 1,824 | 21,428 | 4,656 | 11,144 | 21, 17 |
+| | 540 | 158, 419 | 202, 353 | 8, 136 | 2,208 | 23,376 | 4,892 | 11,528 | 30, 30 |
+| | 810 | 156, 387 | 206, 465 | 8, 156 | 1,868 | 23,768 | 4,952 | 11,236 | 71, 87 |
+| | 1,080 | 94, 248 | 195, 256 | 6, 87 | 2,220 | 22,876 | 4,960 | 11,836 | 77, 84 |
+| D | 0 | | | 7, 25 | 428 | 14,180 | 4,356 | 13,632 | 11, 13 |
+| | 270 | 108, 375 | 92, 279 | 7, 54 | 2,144 | 24,016 | 5,360 | 13,936 | 10, 12 |
+| | 540 | 155, 398 | 204, 519 | 9, 144 | 3,396 | 27,052 | 6,136 | 13,916 | 12, 14 |
+| | 810 | 130, 1,661 | 260, 740 | 9, 369 | 5,420 | 29,964 | 8,496 | 13,896 | 15, 21 |
+| | 1,080 | 112, 347 | 334, 701 | 8, 287 | 7,280 | 33,716 | 9,140 | 13,912 | 12, 16 |
+
+A had a row every 135 losses, so its times cover only that many. B was stopped after each row but the first, which took 0.6 to 0.7 s. Every team had saved again 0.5 to 0.6 s after the next launch.
+
+- **Flat:** a rank's memory (760 to 772 KiB), shared memory, and the descriptors of `mpiexec`, the old agent and its engine (128 to 136 together). Their threads went from 27 or 28 to at most 37, and the engine's mappings from 186 to 212, nearly all in the first 270 losses.
+- **The old engine** gains 7 MB in the first 135 losses, and then 12 to 16 KB for each. It also holds the queue's results.
+- **The file of events** gains 26 to 34 KB a loss, and `mpiexec` prints 1.2 KB. They are logs. `tidelock report` took 1.4 s on D's, and printed 10,711 lines.
+- **E's join** went from 0.30 to between 0.44 and 0.51 s. A new host's `mpiexec`, agent and engine then had 5, 10 and 10 MB, where they began with under 1.
+- **With 128 ranks on a machine,** a restart took 0.22 to 0.72 s after 20 losses, and 0.22 to 0.49 s after 1,080, in three tries each. We had feared growth, since each slot's store has its own table of machines.
+- We did not find out why the worst first save grows, or why one of D's restarts took 1.7 s. A host was joining during that one.
+
+**A first save** in `bench/first_saves` took 0.28 to 0.63 ms in a new job, and 0.44 to 0.69 ms among 72,000 names. Those are the medians of three runs on the busy host.
+
+### The folder kept the checkpoints of finished tasks
+
+A task's checkpoint leaves the folder during its taker's later calls, once the queue is synced. A team that was hit before that left it to the taker of the last task, so for all 18 hours, and across stops. Members of 2 s make that likely, but a real one's checkpoint may have 64 GiB.
+
+| Who drops it | Trouble |
+|---|---|
+| Every restarted team drops all that are marked | Each living team has a mark, so 128 teams would drop 1,024 names each |
+| The next attempt finds its own by their stamps | A further epoch with a get for each mark, during the recovery |
+| Whoever takes a task over drops its share, by the task's number, of the marks that are over four draws a taker old (chosen) | A few stay at any time. If only one rank of each team takes, most shares have no owner |
+
+It reads nothing more, and a job without leftovers hardly makes another drop. After 540 losses of C's kind, the folder had 92 files and 135 MiB before, and 16 files and 18 MiB with this change alone. In the unit test, the most checkpoints at once fell from 66 to 16.
+
+### The tool missed a job while a host joined
+
+Each join writes the job's note over in place, since the job's processes hold that file. A command that read it just then passed it over, and said that there was no job. The note had grown to 130 KB when that ended C.
+A reader now tries again while the note is under 2 s old. A new file would lose the holders' locks, and a lock for the writer would wait for them for ever on NFS. The test failed in 16 of 20 runs before, and in none of 100 after.
+
+The note also leaves out lost hosts that had joined, so it has 2 KB in place of 176. Together with a lighter list for each agent, that took `mpiexec` from 7,872 to 7,056 KiB in one pair of runs of 1,080 bare replacements. A join's time did not change beyond the noise: it was 331 ms before, and 384 after.
+
 ## What still grows
 
-- **A lost machine** keeps its number, name and a bit in each set. An old engine has about 4.5 KB of live blocks for it, of which 2.7 are the shells of its links and connections, and `mpiexec` has 2 KB. They were about 8 and 13 KB, and the second was quadratic, since each gone agent's channel kept its largest input.
+- **A lost machine** keeps its number, name and a bit in each set. An old engine has about 4.5 KB of live blocks for it, of which 2.7 are the shells of its links and connections, and `mpiexec` has 2 KB, of which 0.6 have since gone. They were about 8 and 13 KB, and the second was quadratic, since each gone agent's channel kept its largest input.
   Resident memory is more, probably because those blocks pin pages among the freed copies of the plan. Trimming the heap after a join gained nothing.
+  We left the shells: a turn or an epoll event may still point to one, so freeing them needs a round of all threads beside the fences, for 3 MB.
 - **A join** passes the list of all machines as JSON several times, which a profile shows as most of its growth. A new engine also goes through all kept ranks twice for each lost machine, which by arithmetic takes 0.3 s at full size.
+  After 1,080 losses, an addition and a kill cost the job's processes 0.39 s of processor time together, of which no function had over 5%. Leaving lost hosts out of a new agent's plan would change its number there, by which stand-ins are bound to cores.
+  `tidelock status` names every lost machine, and has two series of metrics for each.
   To forget machines, the plan, the tool's account of the job and the checkpoints' layout would all have to stop indexing by number.
+- **The cataloguer** keeps about 100 bytes for each name that has reached the folder.
 - **Respawned ranks** are never erased, since any survivor may hold a communicator that names one. Their amendments go, but the chronicle's entry is nearly as large. Erasing them needs each rank to say which ranks it still names.
 - **Members of an ensemble** stay, since whichever machine leads must be able to write every member's history to the folder.
 

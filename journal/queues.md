@@ -43,7 +43,7 @@ The first plan asked the engine about ranks by a record. Engines already write t
 ## Dropping a task's checkpoint
 
 The first form synced the queue and dropped the checkpoint inside `_done`, with the seats as the marker of a drop that was due. A disk that is busy with large saves, or hangs, would then stop every team at the end of its task.
-Now `_done` drops only from memory. The sync and the drop from disk run in the background, and a third bit for each task is the marker. That also deleted two repairs, in the survey and in a later job's opening: the taker of the last task drops whatever is still marked.
+Now `_done` drops only from memory. The sync and the drop from disk run in the background, and a third bit for each task is the marker. That also deleted two repairs, in the survey and in a later job's opening: the taker of the last task drops whatever is still marked. That let the folder grow with the losses, so [earlier takers help now](age.md#the-folder-kept-the-checkpoints-of-finished-tasks).
 
 ## "Unfinished" at the job's end
 

@@ -97,7 +97,7 @@ The answers were the same, and no healthy machine, rank or checkpoint was lost. 
 **It meets 90% narrowly, and proves less than it seems to.**
 
 - **Members had the default 400 steps,** which is about one interval. No struck team had a save to go back to, and nearly all saves were a member's first. Most came in its last third, where `1955c4c8` now leaves them out.
-- **The second calm run never formed.** The host that had been cut off failed to join again at its one try, went on to that run alone, and gave up before the others came. The fault was the script's and ours: the cut, made by hand, lasted 68 s by the host's byte counters, and `--away` was 60. The join was tried from 60 to 68 s after the planned start of the cut, which came 1 to 2 s late. So no packet of it got out. The script still tries only once.
+- **The second calm run never formed.** The host that had been cut off failed to join again at its one try, went on to that run alone, and gave up before the others came. The fault was the script's and ours: the cut, made by hand, lasted 68 s by the host's byte counters, and `--away` was 60. The join was tried from 60 to 68 s after the planned start of the cut, which came 1 to 2 s late. So no packet of it got out. The script now tries for up to 90 s.
   From 15 to 95 s, the calm run made 102 steps a second, the storm 105, and the next run 101. So the machines may have been up to 3% faster in the storm, which is more than the margin.
 - **Teams were moved to no gain,** which the target forbids. Four of the six moves were off machines with much other work, which was the hypervisor's in the one that we looked at. The other two were off a machine that had just taken a restore, which `6b9779ae` now excuses. The calm run's moves cost it about 0.7 points, which flatters the storm.
 - It had 128 machines. With 1,000, a team would be struck an eighth as often.
