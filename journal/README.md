@@ -216,6 +216,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [fault-runs](fault-runs.md) | Early runs of those tests |
 | [chance-in-tests](chance-in-tests.md) | Tests that failed by chance |
 | [points-and-delays](points-and-delays.md) | Holding threads at named points, seeded delays, and a shorter CI |
+| [ci-time](ci-time.md) | Where CI's time goes, and what shortened it |
 | [reaped_state](bugs/reaped_state.md) | A dead process passed for alive in a test |
 | [unit_shard_limit](bugs/unit_shard_limit.md) | A shard of the unit tests ran past its limit |
 | [shared-cores](shared-cores.md) | Letting tests that mostly wait share cores |

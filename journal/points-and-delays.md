@@ -39,7 +39,7 @@ In their first two hours the delays found three faults of the product that plain
 
 The first stage is bound by processor time: 1,235 files go through `clang-tidy`, and the sanitized simulator alone takes 50 minutes of one core.
 In the third, each test holds four cores and most use about one. The sanitized unit tests hold theirs for 900 s in all.
-What is left to try: building only the tested targets for the old system and the sanitizers, one core for the unit tests, and lending each test only as many whole cores as its measured load.
+What is left to try: building only the tested targets for the old system and the sanitizers, one core for the unit tests, and lending each test only as many whole cores as its measured load. [ci-time](ci-time.md) took that up.
 
 That run failed one test. Links now compress, so the zeros that `test_thin_late_and_lossy_links` put no longer filled its thin link. [The check of the changed tests](checks/changed-tests-of-the-teams-round.md) lists the others of that kind, which may have passed without meeting their fault.
 
