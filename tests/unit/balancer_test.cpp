@@ -166,6 +166,19 @@ TEST(Balancer, SpreadsTheLastTeamsIfEnoughOfTheirTasksIsLeft) {
   EXPECT_EQ(nearly_done.run(10), 0);
 }
 
+TEST(Balancer, SpreadsTheLastTeamsOfCrowdedCoresOnlyIfMoreIsLeft) {
+  const auto moves = [](std::uint32_t ranks_per_core, int steps) {
+    Job job(2, 0);
+    job.typical.offering_ranks = ranks_per_core * job.typical.core_count / kSlots;
+    job.typical.last_step = steps;
+    job.finish_pod(0);
+    return job.run(steps) != 0;
+  };
+  EXPECT_TRUE(moves(4, 30));
+  EXPECT_FALSE(moves(64, 30));
+  EXPECT_TRUE(moves(64, 60));
+}
+
 TEST(Balancer, PassesOverAnEmptyMachineThatWasSlow) {
   Job job(2, 0);
   job.slowness[0] = job.slowness[kPod] = 2;

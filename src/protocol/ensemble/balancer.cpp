@@ -22,7 +22,9 @@ constexpr double kLeastGain = 1.25;
 constexpr double kNearlyAll = 0.93;  // of the best gain, which is not worth a further machine
 constexpr Time kLeastLost = 4s;     // so that no short burst of other work uses up an empty machine
 constexpr Time kForgotten = 250ms;  // of the time lost, in a second that loses none
-constexpr Time kTimeToSave = 60s;   // beyond ten times the cost
+// For each rank that shares a core, until all have saved and started again and the gain begins.
+constexpr Time kQueueing = 100ms;
+constexpr Time kTimeToSave = 60s;  // beyond ten times the cost
 
 }  // namespace
 
@@ -114,7 +116,12 @@ bool Balancer::appraise(Pod& pod, bool is_ending, Time now) const {
     kept = std::max(kept, busy[pod.machines[i]] * record.share_kept());
     pod.gains.push_back(highest / std::max(kept, i + 1 < count ? busy[pod.machines[i + 1]] : 0));
   }
-  if (is_ending) pod.seconds_left = machines_.at(pod.machines[0]).rate.seconds_left(last_step_);
+  const Record& busiest = machines_.at(pod.machines[0]);
+  if (is_ending) pod.seconds_left = busiest.rate.seconds_left(last_step_);
+  if (pod.seconds_left) {
+    const Load& load = busiest.samples.back().load;
+    pod.cost += kQueueing * load.offering_ranks / load.core_count;
+  }
   return pod.gains.back() >= kLeastGain;
 }
 
