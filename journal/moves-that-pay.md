@@ -44,6 +44,42 @@ We made the same on one pod. The kernel there dropped 46 datagrams in two minute
 
 Such a machine is no longer named for loss (`86cdb95b`), since its ranks cannot be waiting for its paths. A larger socket would be the better cure. We did not try it, because every paused machine would then wake to more old heartbeats.
 
+## Again at full size
+
+These are all moves of four runs at `652e6de3`: calm, a loss each minute, one every 15 s, and calm again. Rates are the pod's, in the 16 s before the saves and from 14 to 34 s after the first team left. The last column is the other pods' median change.
+
+| Run, and second | Machines relieved | Teams | Rate before, and after | Others |
+|---|--:|--:|---|--:|
+| First calm, 26 | 4 | 64 | 717, 1,080 | +6% |
+| First calm, 32 | 1 | 64 | 423, 749 | −3% |
+| Each minute, 25 | 3 | 64 | 643, 1,117 | −11% |
+| Each minute, 135 | 2 | 64 | 718, 869 | −16% |
+| Each minute, 227 | 3 | 64 | **843, 848** | +8% |
+| Each minute, 267, the same pod | 1 | 64 | 827, 1,107 | −5% |
+| Every 15 s, 24 | 2 | 64 | 760, 940 | −17% |
+| Every 15 s, 27 | 3 | 64 | 802, 920 | −14% |
+| Second calm, 20 | 1 | 64 | 779, 917 | +3% |
+| Second calm, 22 | 3 | 64 | 603, 953 | +3% |
+| Second calm, 143 | 3 | 64 | **800, 757** | −17% |
+| Second calm, 144 | 2 | 64 | 704, 844 | −20% |
+| *After the first teams were done* | | | | |
+| Every 15 s, 212 | 3 | 64 | 645 before a loss, 802 | |
+| First calm, 161 | 3 | 64 | **620, 666** | |
+| First calm, 191 | Nearly all | 86 | **The pod ended no sooner** | |
+| Each minute, 540 | Nearly all | 44 | **2 s sooner, and was not the last** | |
+| Second calm, 187 | Nearly all | 67 | **No sooner** | |
+| Second calm, 183, named for losing 16% of its packets | 1 | 59 | **No sooner** | |
+
+An end is compared with the steps that were left, at the rate before. The storms also moved 128 and 8 teams off the machine that had been slowed, which more than doubled their pods' rates.
+
+**Ten of the first twelve moves gained 15 to 77%.** A run's first now comes after 20 to 26 s, and in storms too. After one of the other two, another machine became the straggler. The second came as the whole job slowed.
+
+**Most moves at the end gained next to nothing.** With 64 ranks to a core, the pod's mean rate over a move's first 20 s is about what it was before, and each moved team repeats 7 to 29 steps. The rule had expected 6 s in all. Where the end is known, it now adds 0.1 s for each rank that shares a core (`8f57f52f`), so the dense job needs about 40 s left.
+We expect that to leave out these five spreadings, and the late ones of the first table. That gives up two which gained about 9 s. The large job's cost rises by under 0.5 s. Only a unit test has checked the change.
+
 ## Left as it is
 
-Teams take 10 to 33 s to save and leave a machine that is stopped nearly always. Leaving without a save would lose about as much.
+- **A move can still gain nothing,** since nobody knows which machine the hypervisor will hold up next.
+- **A machine that is named for its network counts as losing all of its time,** so its last teams leave with 9 s to go. That gained nothing that showed, twice. Both machines were losing 26 to 61% to the hypervisor.
+- **Two to eleven machines that nobody slowed are named in a run,** nearly all at its end. Of 25 named for other work, 24 had no ranks then, and the hypervisor was taking 29 to 59% of each. Spares that never had ranks are among them. We do not know why idle machines lose that much. One more was named for a thin link. None of those moved a team.
+- Teams take 10 to 33 s to save and leave a machine that is stopped nearly always. Leaving without a save would lose about as much.
