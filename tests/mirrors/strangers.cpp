@@ -1,5 +1,6 @@
 // Teams of one rank, or the ranks of one world, which share nothing but a mirrored window.
 #include <csignal>
+#include <deque>
 #include <filesystem>
 
 #include "mirrors/mirror.hpp"
@@ -82,6 +83,23 @@ CASE(a_copy_that_was_left_behind_is_not_served) {
   await_file("woken");
   Cell found = 0;
   CHECK_CLASS(window.read_epoch(0, 1, &found), MPIX_ERR_PROC_FAILED);
+}
+
+// Every machine hosts some of the windows, so both others have word for that of the last rank.
+CASE(a_host_that_was_left_out_by_all_is_seen_to_crash) {
+  std::deque<Mirror> windows;
+  for (int i = 0; i < 12; ++i)
+    CHECK_MPI(windows.emplace_back(std::to_string(i)).write_epoch(0, 1, 4));
+  sleep_for(1);  // long after its last word, a host has two good lifelines to each neighbour again
+  announce_ready();
+  await_file("frozen");
+  for (Mirror& window : windows) CHECK_MPI(window.write_epoch(0, 1, 5));
+  printf("rank %d has saved\n", me);
+  poll_until("the crash", [] {
+    int state = -1;
+    CHECK_MPI(MPIX_Comm_rank_state(MPI_COMM_WORLD, ranks - 1, &state));
+    return state == MPIX_RANK_FAILED;
+  });
 }
 
 int main(int argc, char** argv) {

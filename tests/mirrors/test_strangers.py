@@ -111,6 +111,16 @@ def test_a_window_outlives_a_whole_domain(mpi, strangers, network, lone):
     strangers.finish()
 
 
+def test_a_host_that_was_left_out_by_all_is_seen_to_crash(mpi, tmp_path):
+    rule, options = "a_host_that_was_left_out_by_all_is_seen_to_crash", ["--expel-after", 600]
+    job = Job(mpi, "mirrors/strangers", rule, ranks=3, machines=3, cwd=tmp_path, options=options)
+    job.strike("freeze", 2)
+    (tmp_path / "frozen").touch()
+    job.await_lines("has saved", [0, 1])
+    job.strike("crash", 2)
+    assert "rank 0 passed" in job.wait(60)
+
+
 def test_a_copy_that_was_left_behind_is_not_served(mpi, tmp_path):
     rule = "a_copy_that_was_left_behind_is_not_served"
     job = Job(mpi, "mirrors/strangers", rule, ranks=3, machines=3, cwd=tmp_path)

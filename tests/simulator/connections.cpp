@@ -240,8 +240,10 @@ void Connections::read(LinkId id, SocketPtr& socket) {
       return machine.crash_confirmed(id.peer);
     }
     if (id.link_index == kLifeline) {
-      Bytes word = segment.bytes;
-      machine.told(id.peer, wire::take<protocol::LifelineWord>(word).value());
+      Bytes bytes = segment.bytes;
+      const auto word = wire::take<protocol::LifelineWord>(bytes).value();
+      machine.told(id.peer, word);
+      if (word.fence > 0) renew_eager(id.peer);
       continue;
     }
     protocol::Reassembly& input = streams_[id].input;
@@ -294,6 +296,11 @@ void Connections::tell(MachineId peer, const std::optional<protocol::LifelineWor
   }
 }
 
+void Connections::renew_eager(MachineId peer) {
+  const auto& [theirs, ours] = lifelines_[peer];
+  if (node_.id < peer && theirs && ours) dial({peer, kLifeline}, 0);
+}
+
 void Connections::fence(std::uint32_t view) {
   fence_ = view;
   for (const auto& [link, dials] : dials_) {
@@ -305,7 +312,10 @@ void Connections::fence(std::uint32_t view) {
   for (const auto& [id, stream] : streams_) {
     if (stream.socket) stream.socket->resets_on_close = true;
   }
-  for (const auto& [id, pair] : lifelines_) tell(id, protocol::LifelineWord{.fence = view});
+  for (const auto& [id, pair] : lifelines_) {
+    tell(id, protocol::LifelineWord{.fence = view});
+    renew_eager(id);
+  }
   lifelines_checked_at_ = protocol::kLongAgo;
 }
 

@@ -69,6 +69,7 @@ class Connections final : public protocol::Transport {
   void abandon(DialPtr dial);
   void established(const SocketPtr& socket, MachineId id, const Hello& hello);
   void tell(MachineId peer, const std::optional<protocol::LifelineWord>& word);
+  void renew_eager(MachineId peer);
   void read(LinkId id, SocketPtr& socket);
   static void disconnect(SocketPtr& socket);
 

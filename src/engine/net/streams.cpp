@@ -118,7 +118,9 @@ void Streams::adopt_lifeline(MachineId id, Fd socket, const Hello& hello) {
 ssize_t Streams::read_word(MachineId id, const Fd& lifeline) {
   LifelineWord word;
   const ssize_t count = recv(lifeline.get(), &word, sizeof word, 0);
-  if (count == sizeof word) machine_.told(id, word);
+  if (count != sizeof word) return count;
+  machine_.told(id, word);
+  if (word.fence > 0) renew_eager(id);
   return count;
 }
 
@@ -260,11 +262,21 @@ void Streams::set_aside(MachineId id, const std::optional<LifelineWord>& word) {
   tell(id, word);
 }
 
+// After a fence by either end it proves nothing, and the other lifeline does not while it has a
+// word unread. The old one stays until the new one replaces it, since the peer may be paused.
+void Streams::renew_eager(MachineId id) {
+  const auto& [theirs, ours] = lifelines_[id];
+  if (self_ < id && theirs && ours) connector_.dial({id, Hello::kLifeline}, 0);
+}
+
 void Streams::fence(std::uint32_t view) {
   connector_.set_fence(view);
   connector_.reset_attempts_on_close();
   transport_.reset_all_on_close();
-  for (const auto& [id, pair] : lifelines_) tell(id, LifelineWord{.fence = view});
+  for (const auto& [id, pair] : lifelines_) {
+    tell(id, LifelineWord{.fence = view});
+    renew_eager(id);
+  }
   dial_lifelines(machine_.clock().now().running);
 }
 

@@ -47,6 +47,7 @@ class Streams {
   bool close_is_proof(const Hello& hello) const;
   void dial_lifelines(Time now);
   void tell(MachineId id, const std::optional<protocol::LifelineWord>& word);
+  void renew_eager(MachineId id);
   ssize_t read_word(MachineId id, const Fd& lifeline);
   void crash_confirmed(MachineId id);
   void disconnect(Fd& lifeline);
