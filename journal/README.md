@@ -94,6 +94,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [queues](queues.md) | Tasks over a mirrored window, with no lock held across a round trip |
 | [mirrored-windows](mirrored-windows.md) | One server on three machines, placed by views |
 | [late-holders](late-holders.md) | Pings and a view, rather than commits on two of three |
+| [fenced-crashes](fenced-crashes.md) | No crash is known without the placements that saved writes rest on |
 | [checkpoints](checkpoints.md) | Who decides, where the copies are, and how changes are found |
 | [checkpoints-in-a-changing-job](checkpoints-in-a-changing-job.md) | Stores by slot, failure domains, drains, saves in the background, and saves that every list forgot |
 | [who-may-save](who-may-save.md) | Two teams under one name, and the holders of a dropped queue's tasks |
@@ -287,6 +288,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [testers-of-the-fifth-landing](checks/testers-of-the-fifth-landing.md) | Testers of the fifth landing |
 | [changed-tests-of-the-teams-round](checks/changed-tests-of-the-teams-round.md) | A second reader's verdict on each test that changed after `4e57cece` |
 | [tight-saves-and-late-holders](checks/tight-saves-and-late-holders.md) | A second reader on absences, late holders and the clearing of room: one write that was taken back, and its fix |
+| [open-bugs-before-0.6.0](checks/open-bugs-before-0.6.0.md) | Three bugs that were fixed before the release, and tests for three that were not |
 | [new-data-paths](checks/new-data-paths.md) | Rows, the deputy, series and `MPI_Alloc_mem` under a second person's use, and the one story in 8,000 |
 | [chance-drains-and-growth](checks/chance-drains-and-growth.md) | Two tests that failed in CI by chance, and what the suite shows on an overloaded host |
 | [changed-tests-of-folders-and-the-example](checks/changed-tests-of-folders-and-the-example.md) | A second reader's verdict on each test that changed after `1e9a6021` |

@@ -77,4 +77,4 @@ One seed, `joins --mirrors --seed 2137`, missed the bound of an expulsion: a mac
   Pings do not carry over. A list's holder is replaced by [setting its machine aside](silent-list-keepers.md), which costs a seat, moves all of its copies and makes its crash unprovable, so a guess is too dear.
   A blank list could do without its successors' answers, which would remove two thirds. They also fence a registrar that a joined machine has replaced, so that needs another fence. It was not built.
 - Two holders that fall silent within 0.3 s of each other, or one that has never answered a ping, are still waited for until the silence is noticed. So is a silent rank that holds the lock.
-- A pause in which the clock stands still leaves no trace. So [the host now warns the holder](checks/tight-saves-and-late-holders.md), which leaves only the case of two such pauses.
+- A pause in which the clock stands still leaves no trace. So [the host now warns the holder](checks/tight-saves-and-late-holders.md), which left the case of two such pauses. [Fenced crashes](fenced-crashes.md) have replaced all these guards.
