@@ -35,7 +35,7 @@ class Keeper {
       advance();
       if (number("only_offers", 0) != 0) {
         keep("offer");
-        sleep_for(number("pace", 0));
+        sleep_for(pace());
         continue;
       }
       keep(all_choose(4) ? "offer" : "state_save");
@@ -44,12 +44,13 @@ class Keeper {
       if (all_choose(10) && number("disk", 0) != 0) call_alone("sync", MPIX_Checkpoint_sync);
       if (all_choose(40)) drop();
       if (all_choose(10) && rivals > 1) trespass((team_ + 1) % rivals);
-      sleep_for(number("pace", 0));
+      sleep_for(pace());
     }
   }
 
  private:
   bool all_choose(int one_in) { return shared_() % one_in == 0; }
+  double pace() const { return number("pace", 0) + team_ * number("slower", 0); }
   static std::string path(const std::string& name) { return option("records", ".") + "/" + name; }
   static std::string held_by(int team) { return "held-" + std::to_string(team); }
 
@@ -161,7 +162,8 @@ int main(int argc, char** argv) {
   log.set("team", team);
   log.set("rank", rank);
   log.note("begin", {{"attempt", attempt}});
-  Keeper(log, is_alone ? MPI_COMM_SELF : MPI_COMM_WORLD, taker, team, rank).run(teams);
+  const int rivals = number("claims", 1) != 0 ? teams : 1;
+  Keeper(log, is_alone ? MPI_COMM_SELF : MPI_COMM_WORLD, taker, team, rank).run(rivals);
   log.begin("finalize");
   MPI_Finalize();
   log.note("finalize");

@@ -189,7 +189,7 @@ def check_tickets(run):
 def check_errors(run):
     for what in "draw", "lock", "grant", "read", "repaired", "flush", "unlock":
         for call in run.by[what]:
-            if call.error not in (0, LOCK_RECLAIMED):
+            if call.error not in (0, LOCK_RECLAIMED) and not getattr(call, "may_fail", False):
                 excused = call.error in (UNREACHABLE, LOCK_LOST) and run.is_disturbed(call)
                 promise = "only a rank that was struck gets an error"
                 run.verdict.check("mirrored windows", promise, excused, call)

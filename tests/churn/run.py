@@ -12,13 +12,18 @@ from churn import (
     ensemble,
     keeper_rules,
     keepers,
+    leftovers,
     meetings,
     model,
+    orders,
     overlaps,
+    remnants,
     rules,
     surge,
     taker_rules,
     takers,
+    turnover,
+    turns,
 )
 from churn.job import read_all
 from churn.verdict import Verdict
@@ -41,6 +46,15 @@ LOADS = {
     "halves": (overlaps.run_halves, taker_rules.judge),
     "hushed-keepers": (overlaps.run_hushed_keepers, keeper_rules.judge),
     "tight-keepers": (overlaps.run_tight_keepers, keeper_rules.judge),
+    "remnants": (remnants.run, remnants.judge),
+    "remnants-on-hosts": (remnants.run_on_hosts, remnants.judge),
+    "turns": (turns.run, turns.judge),
+    "turns-on-hosts": (turns.run_on_hosts, turns.judge),
+    "turnover": (turnover.run, turnover.judge),
+    "narrow-teams": (orders.run_narrow_teams, taker_rules.judge),
+    "leftovers": (leftovers.run, leftovers.judge),
+    "orders": (orders.run, orders.judge),
+    "orders-on-hosts": (orders.run_on_hosts, orders.judge),
 }
 
 

@@ -138,13 +138,14 @@ class Run:
                 self.verdict.check("bounds", promise, seconds < bound, seconds, call, faults)
 
 
-def judge(records):
+def judge(records, has_bounds=True):
     run = Run(records)
     mirror_rules.check_all(run)
     QueueRules(run).check_all()
     StateRules(run).check_all()
     run.check_teams()
-    run.check_bounds()
+    if has_bounds:
+        run.check_bounds()
     for fault in run.by["fault"]:
         run.verdict.count(f"faults: {fault.kind}")
     for faults in run.rounds.values():

@@ -198,13 +198,23 @@ def draw_shape(chance, alone, spans):
     return shape
 
 
+def launch(job, shape, options=(), words=()):
+    program = job.launcher.program("churn/taker")
+    command = [*shape.options, *options, program, f"records={job.folder}", *shape.words, *words]
+    job.note("shape", size=shape.size, alone=shape.alone, command=" ".join(map(str, command)))
+    job.launch(command)
+
+
+def run_calmly(launcher, folder, chance, shape):
+    calm = StandIns(launcher, folder / "0", chance)
+    launch(calm, shape)
+    end(Storm(calm, shape), "finalize")
+
+
 def run(launcher, folder, seed, make_job, alone=False, weather=Storm):
     chance = random.Random(seed)
     shape = draw_shape(chance, alone, spans=True)
-    calm = StandIns(launcher, folder / "0", chance)
-    program = launcher.program("churn/taker")
-    calm.launch([*shape.options, program, f"records={calm.folder}", *shape.words])
-    end(Storm(calm, shape), "finalize")
+    run_calmly(launcher, folder, chance, shape)
 
     endings = [chance.choice(["sigterm", "kill"]) for _ in range(chance.randrange(3))]
     options = ["--spare-machines", 2, "--checkpoint-every", chance.choice([0, 0.1])]
@@ -213,9 +223,7 @@ def run(launcher, folder, seed, make_job, alone=False, weather=Storm):
     words += [f"cell_words={chance.choice([1, 600, 8000])}", f"disk={len(endings)}"]
     for number, how in enumerate([*endings, "finalize"], 1):
         job = make_job(folder / str(number), chance)
-        command = [*shape.options, *options, program, f"records={job.folder}", *shape.words, *words]
-        job.note("shape", size=shape.size, alone=alone, command=" ".join(map(str, command)))
-        job.launch(command)
+        launch(job, shape, options, words)
         storm = weather(job, shape)
         try:
             storm.rage(until=2 if how == "finalize" else number / (len(endings) + 1.3))

@@ -194,6 +194,7 @@ class StateRules:
             name = f"tasks/{restore.task}"
             told = [e for e in self.by["checkpoint_lost"] if e.name == name and e.job > 0]
             is_told = told or restore.step == STEP_LOST or newer[-1].job < restore.job
+            is_told = is_told or getattr(restore, "may_fail", False)  # with most of the machines
             self.check("a save that two losses took is reported", is_told, restore, newer[-1])
         elif due:
             self.check(NEWEST, not newer, restore, newer[-1:])
