@@ -17,6 +17,7 @@ from harness.network import Network
 from harness.process import Result
 from launch.support import Tool
 
+MODES = ("paced", "fixed", "rare", "explicit")  # only in a rare job is every save an ordered one
 INTERVAL = 3
 SLACK = 0.25  # for the command to start, and to reach the machines
 
@@ -69,10 +70,11 @@ def run_jobs(
     chance = random.Random(seed)
     shape = takers.draw_shape(chance, alone=False, spans=True)
     slower = chance.uniform(1, 2.3) / (takers.RANKS // shape.size - 1)
-    for number, mode in enumerate(chance.sample(["paced", "fixed", "explicit"], 3), 1):
+    for number, mode in enumerate(chance.sample(MODES, len(MODES)), 1):
         job = make_job(folder / str(number), chance)
         command = [*shape.options, "--spare-machines", 2, "--checkpoint-dir", folder / "disk"]
         command += ["--checkpoint-every", INTERVAL] * (mode == "fixed")
+        command += ["--checkpoint-every", 600] * (mode == "rare")
         command += [launcher.program("churn/keeper"), f"records={job.folder}", "words=20000"]
         command += ["claims=0", "pace=0.02", f"slower={slower}"]
         command += ["only_offers=1"] * (mode != "explicit")
