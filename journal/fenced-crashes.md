@@ -25,6 +25,8 @@ Placements that only replace the dead need no fence, since all their old holders
 - **That an ignorant survivor could simply be cut off.** Three tests with real processes showed that this ends jobs which used to go on. A last survivor has nobody to mislead, so it takes the crashes and gives up its windows.
 - **That one lifeline of a pair would do.** A second reader saw that a paused host has the others' words unread on just that one, so its crash passed for silence. Recorded jobs with real processes met that 8 times in about 200. The other lifeline is now dialled anew, and 5,200 more seeds had no wrong history. One, `joins` 92116, has a call that waits too long, as its story did before.
 - The same reader found that the survivor of two machines gave up its windows if one datagram was lost. It has voted for that view, and decides it again.
+- **That only the last survivor needs to know of the loss.** A machine that joined it later made a name anew, as zeros, if neither had heard of it. The chronicle now records the loss among the placements, and a welcome replays it there.
+  A flag on the welcome would not do: set before the placements or after them, it cannot tell whether a name was found lost before the loss or since. That would take a list of names as well. A unit test stages two joins in a row; no test with real processes does.
 
 ## Figures
 
@@ -52,4 +54,3 @@ On an idle host of 32 cores, `e73fe83d` and `e9c3fd57` ran in turn, four times e
 
 - Two or more survivors that all lack the view are cut off, where they used to go on without the window.
 - Links that a host had before its fence prove nothing afterwards. So its crash can pass for silence if all its neighbours die with it.
-- Only the last survivor itself knows that placements were lost. A machine that joins it later makes a name anew that neither has heard of.

@@ -22,7 +22,8 @@ void Machine::placed(const mirror::Placement& placement, std::uint32_t view) {
 }
 
 void Machine::views_lost() {
-  post([this] { mirrors_.placements_lost(turn_); });
+  mirrors_.placements_lost();
+  post([this] { mirrors_.follow_placements(turn_); });
 }
 
 bool Machine::to_mirror(Turn& turn, const wire::Record& record) {

@@ -27,7 +27,11 @@ class MembershipTest : public testing::Test {
  protected:
   struct Machine final : Membership::Host {
     Machine(MembershipTest& owner, MachineId self)
-        : test(owner), id(self), directory(owner.job_), membership(directory, self, *this, 0s) {}
+        : test(owner),
+          id(self),
+          job(owner.job_),
+          directory(job),
+          membership(directory, self, *this, owner.now_) {}
 
     void send_datagram(MachineId to, Bytes payload) override {
       ++sent;
@@ -43,12 +47,19 @@ class MembershipTest : public testing::Test {
     void job_failed(const Verdict& /*flaw*/) override { has_flaw = true; }
     void rank_evicted(Rank /*rank*/) override { ++evictions; }
     void dismiss_ranks() override { ++dismissals; }
-    void views_lost() override { has_lost_views = true; }
-    void placed(const mirror::Placement&, std::uint32_t /*view*/) override { ++placements; }
+    void views_lost() override {
+      has_lost_views = true;
+      story += "lost ";
+    }
+    void placed(const mirror::Placement& placement, std::uint32_t /*view*/) override {
+      ++placements;
+      story += fmt::format("{}{} ", placement.name, placement.version);
+    }
     void job_ended(const Verdict& result) override { verdict = result; }
 
     MembershipTest& test;
     MachineId id;
+    Job job;
     Directory directory;
     Membership membership;
     Time slept{};
@@ -62,6 +73,7 @@ class MembershipTest : public testing::Test {
     bool finalized = false;
     bool has_flaw = false;
     bool has_lost_views = false;
+    std::string story;  // of placements
     std::optional<Verdict> verdict;
   };
 
@@ -338,6 +350,26 @@ class MissedPlacementTest : public MembershipTest {
     deliver();
     isolated_ = {0, 1, 2};
   }
+
+  void place(MachineId wisher, const mirror::Placement& placement) {
+    at(wisher).wish_placements({placement}, now_);
+    run(100ms);
+  }
+
+  const Machine& join(MachineId sponsor) {
+    const auto id = static_cast<MachineId>(machines_.size());
+    isolated_.insert(id);
+    at(sponsor).admit(id, {.name = fmt::format("m{}", id), .slots = 1}, now_);
+    deliver();
+    isolated_.erase(id);
+    job_.added.push_back(machines_[sponsor].directory.machine(id));
+    machines_.emplace_back(*this, id);
+    at(id).catch_up(at(sponsor).welcome(id).value(), now_);
+    at(id).ask_to_join(now_);
+    run(500ms);
+    EXPECT_TRUE(machines_[sponsor].directory.has_joined(id));
+    return machines_[id];
+  }
 };
 
 TEST_F(MissedPlacementTest, AFencedCrashCountsOnlyOnceThePlacementHasCome) {
@@ -362,6 +394,30 @@ TEST_F(MissedPlacementTest, NewsOfACrashCountsOnlyBehindTheTellersPlacements) {
   run(20ms);
   EXPECT_EQ(at(4).state(0), MachineState::kCrashed);
   EXPECT_TRUE(machines_[4].has_lost_views);
+}
+
+// The order tells which names have been found lost since, and so can be trusted again.
+TEST_F(MissedPlacementTest, JoinersLearnOfTheLossAtItsPointAmongThePlacements) {
+  isolated_.clear();
+  run(1s);
+  isolated_ = {4};
+  place(0, {.name = "b", .version = 1, .holders = {0, 1, 2}});
+  isolated_ = {0, 1, 2, 3};
+  for (const MachineId dead : isolated_) {
+    at(4).note_fence(dead, 2, now_);
+    at(4).crash_confirmed(dead, now_);
+  }
+  run(1s);
+  place(4, {.name = "a", .version = 2, .fate = mirror::Placement::Fate::kLost});
+  ASSERT_EQ(machines_[4].story, "a1 lost a2 ");
+  EXPECT_EQ(join(4).story, "a1 lost a2 ");
+  EXPECT_EQ(join(5).story, "a1 lost a2 ");
+}
+
+TEST_F(MissedPlacementTest, AJoinerHearsOfNoLossIfThePlacementHasCome) {
+  for (const MachineId dead : isolated_) at(3).crash_confirmed(dead, now_);
+  run(1s);
+  EXPECT_EQ(join(4).story, "a1 ");
 }
 
 TEST_F(MembershipTest, CrashesShrinkTheMajorityThatCanExpel) {

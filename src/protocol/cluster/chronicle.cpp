@@ -76,8 +76,11 @@ std::vector<Recap> Chronicle::recaps(std::vector<WorldId> running) const {
   for (const auto& [name, its] : placements_) {
     for (const auto& [serial, placement] : its) in_order[serial] = &placement;
   }
-  for (const auto& [serial, placement] : in_order)
-    all.push_back({.changes = {.placements = {*placement}}});
+  if (views_lost_at_) in_order[*views_lost_at_] = nullptr;
+  for (const auto& [serial, placement] : in_order) {
+    all.push_back(placement != nullptr ? Recap{.changes = {.placements = {*placement}}}
+                                       : Recap{.views_lost = true});
+  }
   return all;
 }
 

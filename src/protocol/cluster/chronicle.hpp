@@ -18,6 +18,8 @@ class Chronicle {
   std::vector<WorldId> ended(const WorldEnd& end);
   // Returns whether it counts.
   bool placed(const mirror::Placement& placement);
+  // See Membership::Host::views_lost(). Only the last time matters.
+  void views_lost() { views_lost_at_ = ++serial_; }
 
   // A machine that makes these changes in order knows all that matters of those that were made.
   std::vector<Recap> recaps(std::vector<WorldId> running) const;
@@ -36,6 +38,7 @@ class Chronicle {
 
   const Directory& directory_;
   Serial serial_ = 0;
+  std::optional<Serial> views_lost_at_;
   std::map<Serial, End> ends_;
   std::vector<std::vector<Serial>> ended_by_team_;  // its latest, and those that count against it
   std::deque<Serial> superseded_;

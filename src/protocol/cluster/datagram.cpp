@@ -53,7 +53,7 @@ void fields(auto& io, Is<View> auto& s) {
   fields(io, s.changes);
 }
 void fields(auto& io, Is<Recap> auto& s) {
-  io(s.worlds, s.ranks, s.view, s.machines, s.amendment);
+  io(s.worlds, s.ranks, s.view, s.machines, s.amendment, s.views_lost);
   fields(io, s.changes);
 }
 void fields(auto& io, Is<NewsItem> auto& s) {

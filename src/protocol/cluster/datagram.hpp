@@ -124,6 +124,7 @@ struct Recap {
   std::uint32_t view = 0;      // of the amendment
   std::uint32_t machines = 0;  // that there were before it, or at a change of seats
   std::vector<std::byte> amendment;
+  bool views_lost = false;  // at this point among the placements
 };
 
 struct NewsItem {

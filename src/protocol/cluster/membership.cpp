@@ -22,7 +22,7 @@ struct Membership::Parts {
                 .amended = [this](Bytes bytes, std::size_t before) { amended(bytes, before); },
                 .add_machine = [this](const Admission& admission) { add_machine(admission); },
                 .write_off_failures = [this] { write_off_failures(); },
-                .views_lost = [this] { calls.emplace_back([this] { host.views_lost(); }); },
+                .views_lost = [this] { views_lost(); },
                 .progress = first.judge.progress()},
                now),
         later(directory, self, gossip, first.judge, chronicle, host, calls),
@@ -56,6 +56,11 @@ struct Membership::Parts {
     for (; seat_changes < directory.seat_changes(); ++seat_changes)
       calls.emplace_back([this, index = seat_changes] { host.seat_changed(index); });
     later.enter(changes);
+  }
+
+  void views_lost() {
+    chronicle.views_lost();
+    calls.emplace_back([this] { host.views_lost(); });
   }
 
   void write_off_failures() {
@@ -505,6 +510,7 @@ std::optional<Welcome> Membership::welcome(MachineId machine) {
 void Membership::catch_up(const Welcome& welcome, Time now) {
   for (const std::vector<std::byte>& bytes : welcome.parts) {
     if (const std::optional<Recap> recap = decode_recap(bytes)) {
+      if (recap->views_lost) parts_->views_lost();
       parts_->gossip.catch_up(*recap, now);
       continue;
     }

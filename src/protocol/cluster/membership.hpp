@@ -158,6 +158,7 @@ class Membership {
     // is not told of all earlier ones: see cluster::Chronicle. Whoever has `view` has this one.
     virtual void placed(const mirror::Placement& /*placement*/, std::uint32_t /*view*/) {}
     // All other machines have crashed, as it is about to be told, with placements that it lacks.
+    // A machine that joins later is told so too, at the same point among the placements.
     virtual void views_lost() {}
 
     // Or has teams. Every later world is then an attempt. An ensemble does not end by itself.

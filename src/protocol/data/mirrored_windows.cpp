@@ -67,7 +67,8 @@ struct MirroredWindows::Parts final : mirror::Host {
       has_news = false;
       const auto placements = std::exchange(news, {});
       news_lock.unlock();
-      for (const auto& [placement, view] : placements) mirrors.placed(placement, view);
+      for (const auto& [placement, view] : placements)
+        placement ? mirrors.placed(*placement, view) : mirrors.placements_lost();
     }
     action();
     turn->stop_writing();
@@ -111,7 +112,8 @@ struct MirroredWindows::Parts final : mirror::Host {
   Mirrors mirrors{context.directory, context.self, *this, now};
 
   Mutex news_mutex;
-  std::vector<std::pair<mirror::Placement, std::uint32_t>> news;
+  // No placement stands for those that were lost.
+  std::vector<std::pair<std::optional<mirror::Placement>, std::uint32_t>> news;
   std::atomic<bool> has_news = false;
 };
 
@@ -130,6 +132,12 @@ MirroredWindows::~MirroredWindows() = default;
 void MirroredWindows::placed(const mirror::Placement& placement, std::uint32_t view) {
   const std::lock_guard lock(parts_->news_mutex);
   parts_->news.emplace_back(placement, view);
+  parts_->has_news = true;
+}
+
+void MirroredWindows::placements_lost() {
+  const std::lock_guard lock(parts_->news_mutex);
+  parts_->news.emplace_back(std::nullopt, 0);
   parts_->has_news = true;
 }
 
@@ -172,10 +180,6 @@ void MirroredWindows::machine_joined(Turn& turn) {
 
 void MirroredWindows::fenced(Turn& turn, std::uint32_t view) {
   parts_->enter(turn, [&] { parts_->mirrors.fenced(view); });
-}
-
-void MirroredWindows::placements_lost(Turn& turn) {
-  parts_->enter(turn, [&] { parts_->mirrors.placements_lost(); });
 }
 
 void MirroredWindows::tick(Turn& turn) {

@@ -31,6 +31,7 @@ class MirroredWindows {
 
   // Any thread may call this, and it never waits. It counts before any later record is taken.
   void placed(const mirror::Placement& placement, std::uint32_t view);
+  void placements_lost();  // likewise, and in order with those
   // A rank's call, or its record for a window. Returns false if no rank may send it.
   bool from_rank(Turn& turn, const wire::Record& record);
 
@@ -41,7 +42,6 @@ class MirroredWindows {
   void health_changed(Turn& turn, MachineId machine, const MachineHealth& health);
   void machine_joined(Turn& turn);
   void fenced(Turn& turn, std::uint32_t view);
-  void placements_lost(Turn& turn);
   void tick(Turn& turn);
   bool is_drained(Turn& turn);
   void describe(Turn& turn, Snapshot& snapshot);
