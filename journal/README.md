@@ -293,6 +293,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [chance-drains-and-growth](checks/chance-drains-and-growth.md) | Two tests that failed in CI by chance, and what the suite shows on an overloaded host |
 | [changed-tests-of-folders-and-the-example](checks/changed-tests-of-folders-and-the-example.md) | A second reader's verdict on each test that changed after `1e9a6021` |
 | [changed-tests-of-the-full-size-runs](checks/changed-tests-of-the-full-size-runs.md) | A second reader's verdict on each test that changed after `6e2ad70e`, and on new tests that depended on the host |
+| [changes-before-0.6.0](checks/changes-before-0.6.0.md) | A second reader on the code, tests, CI and manual that changed after `02f6aa48`: three faults, and one shortened test |
 
 ## Bugs
 
