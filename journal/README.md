@@ -189,6 +189,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [independent-workloads](independent-workloads.md) | Programs written without sight of the benchmark, and why they gain less |
 | [figures-beside-releases](figures-beside-releases.md) | An earlier comparison with them, and which rows were slower than 0.4.0 |
 | [costs-of-the-full-size-work](costs-of-the-full-size-work.md) | Which rows that work slowed, and State, mirrored windows and queues from each language |
+| [figures-for-0.6.0](figures-for-0.6.0.md) | The runs behind the manual's comparison with the peers, and the rows that it leaves out |
+| [short-calls-again](short-calls-again.md) | Winning back short epochs and Python's queue calls, and what is still slower than in 0.5.0 |
 | [figures-of-earlier-commits](figures-of-earlier-commits.md) | The manual's figures before it was cut down to one commit: large jobs, bare sockets, slow machines and more |
 | [figures-after-the-fixes](figures-after-the-fixes.md) | The runs behind an earlier comparison with the peers |
 | [figures](figures.md) | That comparison before the fixes of 0.2.0 |

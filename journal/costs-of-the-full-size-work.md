@@ -3,7 +3,7 @@
 **Problem.** The work for full-size runs changed the data path in many places, and no row of `make bench` may lose a tenth. State, mirrored windows and queues had also never been timed from Fortran or Python.
 
 **The rule is missed.** `local-put-unlock-512` with 4 ranks lost a sixth, after `2264934c`. In the sweep, `MPI_Win_sync` lost an eighth, and two threads' exclusive puts a quarter.
-**The worst gap between languages** is in Python's queues: `task_result` takes 126 times C's time, and a task 1.6 ms more. By ratio alone it is Python's `protect`, at 142 times, or 2.8 µs. Nothing here is fixed yet.
+**The worst gap between languages** is in Python's queues: `task_result` takes 126 times C's time, and a task 1.6 ms more. By ratio alone it is Python's `protect`, at 142 times, or 2.8 µs. [A later entry](short-calls-again.md) has the fixes.
 
 All figures are from 32 virtual AMD EPYC cores that ran nothing else, on a host with other tenants. Machines are stand-ins on loopback. "Old" is `6e2ad70e`, and "new" is `603475d6`. A cell is a median and its range. No run failed or gave a wrong answer; the sweep's program is only checked for its status.
 
