@@ -52,4 +52,6 @@ Jobs with one rank to a core, on one host, or without teams are bound as before.
 
 ## What stands in the way
 
+[At full size](full-storm.md#the-second-run), the calm job went from 51 to 59% of the bound, in one run each on other machines. The slowest machine of a team was then idle for 2 to 20%.
+
 The machines differ. By the bare program, the slowest of a team's eight has on average 74% of the mean speed, and tiles are all alike.
