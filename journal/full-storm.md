@@ -169,5 +169,5 @@ Goodput counts eight losses and the stopped rank in 374 s, so a team was struck 
 
 **A strike costs half a member, and no save is cheap enough to lessen that.** The saves that could not pay are gone, and with them most of the first run's 6 unexplained points. What is left is nearly all steps computed again.
 
-By arithmetic, a strike each minute takes 100 s of steps and 11 s of restart from one of 16 teams. That leaves 88%, which no run has shown. For 90%, members would have to last under 170 s, where they last 170 to 260.
+By arithmetic, a strike each minute takes 100 s of steps and 11 s of restart from one of 16 teams. That leaves 88%, which no run has shown. For 90%, members would have to last under 170 s, where they last 175 to 270.
 Longer members do worse, since [a save](full-saves.md) takes 95 to 250 s to become safe, at the speed of its slowest machine's link.
