@@ -179,3 +179,14 @@ def test_a_job_whose_last_image_cannot_be_written_fails(strangers, tmp_path):
     result = strangers.job.wait(check=False)
     assert result.returncode == 1
     assert 'mirrored window "shared": not written to disk' in result.stderr
+
+
+def test_a_lifeline_that_is_reset_as_a_host_fences_proves_no_crash(mpi, strangers):
+    strangers.env |= {
+        "LD_PRELOAD": str(mpi.program("preload/libreset_lifeline.so")),
+        "ASAN_OPTIONS": "verify_asan_link_order=0",
+    }
+    strangers.start("count_until_told", ranks=3, machines=3)
+    strangers.await_counting(0, 1, 2)
+    strangers.finish()
+    assert not strangers.events("machine_crashed")

@@ -1,4 +1,4 @@
-foreach(source delays.c points.c quiet_host.cpp still_clock.cpp stuck_sync.cpp)
+foreach(source delays.c points.c quiet_host.cpp reset_lifeline.cpp still_clock.cpp stuck_sync.cpp)
   cmake_path(GET source STEM library)
   add_library(${library} MODULE ${source})
   target_link_libraries(${library} PRIVATE ${CMAKE_DL_LIBS} Threads::Threads)

@@ -245,14 +245,19 @@ void Streams::renew_lifelines() {
 // The word takes the lifeline that outlasts a cut. The other stays empty, since a machine that
 // crashes with bytes unread resets their connection, which proves nothing.
 void Streams::tell(MachineId id, const std::optional<LifelineWord>& word) {
-  const std::array<Fd, 2>& pair = lifelines_[id];
+  std::array<Fd, 2>& pair = lifelines_[id];
   const std::size_t patient = self_ < id ? 0 : 1;
   const Fd& carrier = pair[pair[patient] ? patient : 1 - patient];
-  for (const Fd& lifeline : pair) {
+  for (Fd& lifeline : pair) {
     if (!lifeline) continue;
-    const bool is_told = &lifeline == &carrier && word &&
-                         send(carrier.get(), &*word, sizeof *word, MSG_NOSIGNAL) == sizeof *word;
-    if (!is_told) reset_on_close(lifeline);
+    const bool is_carrier = &lifeline == &carrier && word;
+    const ssize_t sent = is_carrier ? send(lifeline.get(), &*word, sizeof *word, MSG_NOSIGNAL) : 0;
+    // A socket reports a reset or a timeout only once, and then reads as if closed in order.
+    if (sent < 0 && errno != EAGAIN && errno != EPIPE) {
+      disconnect(lifeline);
+    } else if (sent != sizeof *word) {
+      reset_on_close(lifeline);
+    }
   }
 }
 
