@@ -297,6 +297,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [changed-tests-of-the-full-size-runs](checks/changed-tests-of-the-full-size-runs.md) | A second reader's verdict on each test that changed after `6e2ad70e`, and on new tests that depended on the host |
 | [changes-before-0.6.0](checks/changes-before-0.6.0.md) | A second reader on the code, tests, CI and manual that changed after `02f6aa48`: three faults, and one shortened test |
 | [newcomer-0.6.0](checks/newcomer-0.6.0.md) | The shortened manual, the package, and the programs and folders of 0.5.0, as a new user tries them |
+| [release-0.6.0](checks/release-0.6.0.md) | The last recorded check of the promises: two faults in the proof of crashes, and silences in turns |
 
 ## Bugs
 
