@@ -111,3 +111,36 @@ Of the last 14 machines, eight waited for others in each run, and the rest ran s
 - **Moves of halves are now common, and their gain is not proven.** Three came between 35 and 90 s of the calm run. Its rate was about 6,100 during them and 7,250 for the next minute, against 6,850 before. The later ones came in the tail, which is no shorter than it was.
 - **A host that joins again after a silence can be named for losing packets.** That befell the same host in both storms, and cost three moves here.
 - **Restores still take twice their target,** and those after a silence more. [Restart phases](restart-phases.md) splits that time on one pod.
+
+## A third time, with moves that are planned each second
+
+**The question.** What do [the changes to moves](moves-that-pay.md) and to the pacer gain at full size?
+
+These are single runs at `652e6de3`, in the order of the columns, within 22 minutes. The first loss came after 30 s. The bound did 5,436 steps a second before them, and 6,004 after. All four gave the earlier calm runs' answers.
+
+| | Calm | A loss each minute | Calm | One every 15 s |
+|---|--:|--:|--:|--:|
+| Members; losses | 3,072; 0 | 8,192; **9** | 3,072; 0 | 3,072; 15 |
+| **The whole run, s** | 224 | 567 | 212 | 273 |
+| Over the limit, from the nearer bound | 0.99 | 0.94 | 1.04 | 1.33 |
+| Steps a second that count | 6,650 | 6,265 | 6,905 | 5,200 |
+| **Goodput,** over the calm runs beside it | | **92.4%** | | **75.3%** |
+| First exchange: half, 90% and the last of the machines, s | 2.0, 2.0, 2.7 | 2.1, 2.2, 2.5 | 1.2, 2.2, 2.3 | 1.2, 2.2, 2.6 |
+| Last work | 200, 221, 223 | 548, 556, 564 | 196, 210, 211 | 253, 263, 269 |
+| An epoch: median, slowest 1% and longest, ms | 51, 202, 2,300 | 51, 202, 2,300 | 51, 202, 3,600 | 51, 202, 2,600 |
+| Cores, in %: ranks, engines in user mode and in the kernel, tunnels, hypervisor, idle | 24, 9, 5, 13, 10, 40 | 26, 11, 5, 14, 9, 35 | 25, 10, 5, 14, 9, 37 | 23, 11, 5, 16, 9, 36 |
+| Points lost to silences, restarts, steps computed again, saves' pauses and the rest | | 0.7, 0.8, 5.5, 0.5, 0.1 | | 2.0, 2.8, 11.8, 1.7, 6.3 |
+| Saves | 283 | 6,148 | 380 | 5,951 |
+| Until all had restored after a crash: least, median and most s | | 5.0, 5.1, 7.5 | | 3.6, 9.0, 18.3 |
+| After a silence | | 9.6, 9.6, 10.9 | | 11.5, 14.5, 19.9 |
+| Teams moved | 278 | 428 | 382 | 200 |
+| Checkpoints lost; healthy machines expelled | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+
+Of the last 14 machines, 7 to 12 waited for others, and most of the rest ran slower.
+
+**The 92.4% does not count as meeting the target,** for two reasons, and both were faults of the plan.
+
+- The storm ended 3 s before its tenth loss.
+- Its calm runs were short, so their start and their first moves weigh three times as much as in the storm. From 60 to 135 s they did 7,104 and 6,946 steps a second, and against that the storm kept 89%. A "rest" of 0.1 points cannot be true of 6,148 saves.
+
+The fast storm is as long as its calm run, and compares fairly. It is within the machines' drift of its target.
