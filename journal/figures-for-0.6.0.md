@@ -185,3 +185,56 @@ Files are from `compare.py --calls 'file-.*' --layouts 8/1 8/4`, as the best of 
 | Reading it | 5.4 | 26 | 15 | 34 |
 | Writing blocks of 8 bytes, with gaps | 5.1 | 9.7 | 6.3 | 7.7 |
 | Writing blocks of 4,000 bytes, with gaps | 2.0 | 0.64 | 2.9 | 1.1 |
+
+## The repeat, at `390a73d8`
+
+The manual's rows ran again on the release's code, less one later fix for a reset connection. **The hypervisor spoiled the two main layouts:** the virtual cores waited 34 s for real ones at 16/4/16 and 757 s at 32/2/32, against 1 and 6 s in the whole pass. That hurts polling peers most, so those ratios flatter us. There was no time for a third pass, and the manual keeps the first.
+
+| Row | Layout | Tidelock | MPICH | Open MPI | Ratio | Slowest rank, if under 80% |
+|---|---|--:|--:|--:|--:|--:|
+| `halo-steps` | 16/4/16, disturbed | 278 (260–304) | 137 | 1.02† | 2.03 |  |
+| `halo` | 16/4/16, disturbed | 437 (400–466) | 129 | 0.829† | 3.4 |  |
+| `ensemble` | 16/4/16, disturbed | 201 (187–203) | 84.3 | 55.8† | 2.38 |  |
+| `queue-atomic` | 16/4/16, disturbed | 107 (99.5–110) | 8.48 | 2.89 | 12.6 |  |
+| `queue-get-put` | 16/4/16, disturbed | 47.7 (44.1–53.1) | 19 | 4.24† | 2.52 |  |
+| `reads` | 16/4/16, disturbed | 231 (213–251) | 89.7 | 47.1 | 2.57 |  |
+| `create-halo` | 16/4/16, disturbed | 252 (229–275) | 147 | 0.48† | 1.71 | 76 |
+| `create-halo-subarrays` | 16/4/16, disturbed | 98.1 (96.4–105) | 85.3 | 0.614† | 1.15 |  |
+| `indexed-accumulates` | 16/4/16, disturbed | 246 (235–301) | 96.1 | 0.815† | 2.56 | 46 |
+| `allreduce` | 16/4/16, disturbed | 46.6 (40.6–49.9) | 21.8 | 10 | 2.14 |  |
+| `time-step-1k` | 16/4/16, disturbed | 10.7 (10–11.3) | 7.38 | 5.67 | 1.44 |  |
+| `time-step-30k` | 16/4/16, disturbed | 2.84 (2.62–3.13) | 2.67 | 3.51 | 0.809 |  |
+| `time-step-8k-near` | 16/4/16, disturbed | 4.36 (1.88–4.42) | 6.82 | 5.23 | 0.639 |  |
+| `halo-steps` | 32/2/32, disturbed | 96.6 (64.9–137) | 61.3 | 1.27† | 1.58 |  |
+| `halo` | 32/2/32, disturbed | 761 (505–1030) | 102 | 1.58† | 7.47 | 39 |
+| `ensemble` | 32/2/32, disturbed | 197 (132–233) | 20 | 10.1† | 9.85 |  |
+| `queue-atomic` | 32/2/32, disturbed | 153 (140–197) | 1.77 | 1.03† | 86.3 | 55 |
+| `queue-get-put` | 32/2/32, disturbed | 4.1 (3.32–5.41) | 4 | 3.68† | 1.03 |  |
+| `reads` | 32/2/32, disturbed | 214 (155–285) | 48.5 | 33.8 | 4.41 | 55 |
+| `create-halo` | 32/2/32, disturbed | 228 (208–557) | 213 | 1.24† | 1.07 | 38 |
+| `create-halo-subarrays` | 32/2/32, disturbed | 104 (98.3–232) | 104 | 0.948† | 1 | 37 |
+| `indexed-accumulates` | 32/2/32, disturbed | 110 (74.5–147) | 31.4 | 0.573† | 3.51 | 54 |
+| `allreduce` | 32/2/32, disturbed | 0.16 (0.12–0.202) | 0.0596 | 0.0683 | 2.35 |  |
+| `time-step-1k` | 32/2/32, disturbed | 0.107 (0.0824–0.135) | 0.0507 | 0.101 | 1.06 |  |
+| `time-step-30k` | 32/2/32, disturbed | 0.0942 (0.0815–0.143) | 0.105 | 0.169† | 0.556 |  |
+| `time-step-8k-near` | 32/2/32, disturbed | 0.105 (0.0876–0.135) | 0.129 | 0.0996 | 0.815 |  |
+| `messages` | 2/2/2 | 87.8 (63.6–101) | 66.3 | 63.4 | 1.32 |  |
+| `lock-put` | 2/2/2 | 54.7 (35.4–60.7) | 24.3 | 17.3 | 2.25 |  |
+| `small-puts` | 2/2/2 | 4260 (3280–4710) | 102 | 84.6 | 41.6 |  |
+| `bulk-puts` | 2/2/2 | 2.12 (1.51–2.62) |  |  | 0.76 |  |
+| `launch` | 256/1/32 | 0.00599 (0.00567–0.0062) | 0.000252† | 0.000179† | 23.8 |  |
+| `halo-steps-4x` | 64/4/16 | 640 (591–649) | 23.1 | 2.77† | 27.7 |  |
+| `queue-atomic-4x` | 64/4/16 | 270 (265–308) | 3.35 | 1.44† | 80.6 |  |
+| `allreduce-4x` | 64/4/16 | 13.3 (13.2–13.4) | 1.17 | 1.95 | 6.83 |  |
+| `local-halo` | 16/1/16 | 3150 (2820–3190) | 1810 | 2170 | 1.45 | 51 |
+| `create-local-halo` | 16/1/16 | 1310 (1260–1380) | 1440 | 29.7† | 0.907 | 63 |
+| `time-step-1k-local` | 16/1/16 | 139 (132–157) | 90 | 117 | 1.18 |  |
+| `time-step-30k-local` | 16/1/16 | 9.51 (8.98–11.2) | 8.32 | 8.73 | 1.09 |  |
+
+The other parts waited for under a second each:
+
+- **Single calls at 16/1/16** had geometric means of 1.49 for messages and collectives, and 0.98 for puts and gets. The worst were 0.87 and 0.31.
+- **The independent workloads,** in three turns at 16/4/16, 16/1/16 and 32/1/8: halos 1.11, 0.63 and 0.90; the queue 1.33, 0.73 and 4.9; scatter 3.1, 0.58 and 1.95.
+- **The sweep** had 389 rows (29%) under 0.5, and 15 under 0.1. Some families' medians moved twofold, and that of threads at 4/1 tenfold, so the sweep's cells say little singly.
+- **With 16 ranks of 64 MiB,** a plain put took 146 ms, a save 149, one of 1% of the pages 32, the pause 32 and a restore 33. The disk's ratios were 1.24 and 0.74.
+- **On two machines,** Python's offer took 0.84 to 0.86 µs, a task 204 and `task_result` 67. C took 0.015, 145 and 26.
