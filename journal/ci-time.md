@@ -3,14 +3,14 @@
 **Problem.** `.ci/run` took 1,887 s on 32 cores, and the target is 1,500. No check may go, no fault test may shrink, and no change may add failures by chance.
 The figures are single runs on one host. Samples were taken while it was busy.
 
-| Stage | Before, s | After, s |
-|---|--:|--:|
-| Builds, lint, and tests that compute | 790 | 687 |
-| Tests on whole cores | 708 | 587 |
-| Tests that share cores | 389 | 341 |
-| All | 1,887 | 1,616 |
+| Stage | Before, s | After, s | With the last change below, s |
+|---|--:|--:|--:|
+| Builds, lint, and tests that compute | 790 | 687 | 572 |
+| Tests on whole cores | 708 | 587 | 596 |
+| Tests that share cores | 389 | 341 | 341 |
+| All | 1,887 | 1,616 | 1,511 |
 
-**The target is missed.** The second run came before the last change below, which can save at most 87 s.
+**The target is missed by 11 s.** Both later runs were green, and found their Debian packages installed.
 
 ## What each change gains
 
@@ -23,7 +23,7 @@ The figures are single runs on one host. Samples were taken while it was busy.
 | The longest tests go to different workers | Each worker began with two neighbours in the sorted list, so one got the two longest. The sanitized simulator took 398 s, their sum |
 | Renewed costs, and 40 workers in place of 32 for tests that share | The last stage's 48 s. The shares of a core are as before |
 | Tests that build run in the first stage | A stage of 28 s |
-| The sanitized build goes before the others | Not measured. The first stage's 19,200 processor seconds would fit in 600 s, but its last 80 s ran only sanitized tests |
+| The sanitized build goes before the others | 115 s between the last two runs, where we had expected at most 87. The first stage's last 80 s had run only sanitized tests |
 
 GCC ignores a precompiled header that follows another `-include`, and says nothing even with `-Winvalid-pch`. The header for old glibc was such a one.
 
@@ -64,5 +64,5 @@ A sanitizer's report from a story shows two frames of where the memory was alloc
 
 ## What stands in the way
 
-The timed tests are lent 855 s of the whole host and keep about a quarter of it busy. The first stage cannot go below 600 s.
-That leaves 45 s for starting and for packing tests of different sizes, which take about 75. Only crowding the tests, or a compiler cache that lasts between runs, would give a real margin.
+The timed tests are lent 855 s of the whole host and keep about a quarter of it busy. The first stage is bound by its processor time, at 570 to 600 s.
+That leaves 45 to 75 s for starting and for packing tests of different sizes, which take about 80. Only crowding the tests, or a compiler cache that lasts between runs, would give a real margin.
