@@ -10,6 +10,7 @@ Clients recorded what they sent and got back while ranks and machines were kille
 | `943dafad` | 360 small jobs, and `orders`, `leftovers`, `turnover` and `narrow-teams` again | From 64000 |
 | `390a73d8` | All of the first row again: 60 runs, 9 trials and 6,360 seeds | From 71000 and 871000000 |
 | `7035ac0a`, the release, which differs by one fix | 180 small jobs, and two runs each of `teams-on-hosts`, `stutters-on-hosts` and `turns-on-hosts` | From 72002 |
+| The same code, on the idle host | The 14 runs of the older loads and 9 trials, which all passed | 91007 |
 
 All of it ran on ten cores of one busy host, on stand-ins and in network namespaces. [The older loads](late-holders-and-tight-saves-recorded.md) have their own entry. Five of them and five trials used [probes](../paths/probes.patch). The new ones aim at what changed after `02f6aa48`:
 
