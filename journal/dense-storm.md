@@ -2,6 +2,8 @@
 
 **The questions,** which one pod could not answer. Does the job on teams reach a goodput of 90% at a loss each minute, and 75% at one every 15 s? Do 1,024 teams start within 4 s? What do eight neighbours and a slow machine do to it?
 
+**In short:** both are missed. [The last runs](#the-last-runs-on-the-releases-code) kept 83.4% and 71.1%.
+
 ## Method
 
 These are single runs of `bench/storm/storm.py` with its defaults and `--seed 31`, at `6e2ad70e`: 16,384 ranks in 1,024 teams, on 128 + 10 virtual machines of two cores and 8 GiB. A member has 400 steps.
@@ -144,3 +146,43 @@ Of the last 14 machines, 7 to 12 waited for others, and most of the rest ran slo
 - Its calm runs were short, so their start and their first moves weigh three times as much as in the storm. From 60 to 135 s they did 7,104 and 6,946 steps a second, and against that the storm kept 89%. A "rest" of 0.1 points cannot be true of 6,148 saves.
 
 The fast storm is as long as its calm run, and compares fairly. It is within the machines' drift of its target.
+
+## The last runs, on the release's code
+
+**The question.** Does the target hold with ten losses or more, between calm runs of the storm's own length? **It does not: the storms kept 83.4% and 71.1%.**
+
+These are single runs in the order of the columns, within 48 minutes, on other machines of the same kind. The first is of `390a73d8`, and the rest of `7035ac0a`, which differs by one fix for lifelines. The first loss came after 30 s, the fourth was a real cut, and the fifth a real loss of power. The bound did 4,532 steps a second before them, and 4,614 after.
+
+| | Calm | A loss each minute | Calm | One every 15 s |
+|---|--:|--:|--:|--:|
+| Members; losses | 10,240; 0 | 10,240; 13 | 10,240; 0 | 3,072; 15 |
+| The answer | `3e10edb5` | `3e10edb5` | `3e10edb5` | `ba618270`, as before |
+| **The whole run, s** | 730 | 885 | 809 | 362 |
+| The limit, s, and the run over it | 904, 0.81 | 904, **0.98** | 904, 0.89 | 266, 1.36 |
+| Steps a second that count | 6,460 | 5,035 | 5,621 | 3,994 |
+| **Goodput,** over the calm runs beside it | | **83.4%** | | **71.1%** |
+| First exchange: half, 90% and the last of the machines, s | 1.1, 2.0, 2.4 | 1.2, 3.2, 3.2 | 2.1, 3.1, 3.5 | 1.4, 2.3, 2.6 |
+| Last work | 649, 722, 729 | 833, 880, 883 | 751, 804, 806 | 320, 359, 360 |
+| An epoch: median, slowest 1% and longest, ms | 51, 202, 4,100 | 51, 240, 3,400 | 51, 240, 2,700 | 51, 286, 2,700 |
+| Cores, in %: ranks, engines in user mode and in the kernel, tunnels, hypervisor, idle | 25, 10, 5, 12, 11, 38 | 23, 10, 5, 12, 11, 39 | 23, 9, 5, 11, 11, 41 | 18, 10, 5, 14, 12, 42 |
+| A rank's waits, in %: for strips, in collectives, for a core | 68, 25, 4 | 64, 28, 4 | 66, 28, 4 | 58, 30, 4 |
+| Points lost to silences, restarts, steps computed again, saves' pauses and the rest | | 0.6, 1.4, 6.4, 0.7, 7.6 | | 2.0, 3.8, 13.2, 1.8, 8.1 |
+| Saves | 674 | 10,493 | 928 | 7,865 |
+| Until all had restored after a crash: least, median and most s | | 9.3, 12.3, 33.1 | | 4.5, 11.8, 22.1 |
+| After a silence | | 10.2, 16.0, 19.4 | | 11.5, 17.5, 25.4 |
+| Teams moved off machines that were named slow; off crowded ones | 555; 128 | 542; 128 | 746; 180 | 241; 64 |
+| Checkpoints lost; healthy machines expelled | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+
+Of the last 14 machines, 7 to 10 waited for others, and nearly all the rest ran slower. In all four runs the same machine waited least, and was idle for only 4 to 9% of the time. One of the 13 losses struck a machine with no ranks.
+
+- **The two calm runs differ by 13%,** which is twice the miss. Against the first the storm kept 78%, and against the second 90%. The bound did not fall, so it did not show that drift.
+- **The fast storm is compared with a calm run over twice as long,** which counts against it by a few points.
+- **Far more machines were named slow than in the third runs,** by the first host's log mostly for other work. So 683 and 926 teams moved in the calm runs. We have not judged whether those moves paid.
+- **Restores were slower than in the third runs.** We have not split that time, so we cannot say whether the machines or our later changes are the cause.
+- The slowed machine was expelled twice after its teams had left it.
+
+## What stands in the way
+
+Three sets of machines gave 86.1%, 92.4% (89% against a steady calm rate) and 83.4%. So one run cannot settle a gap of this size, and the next step is several storms in turn with calm runs.
+What repeats is 5.5 to 6.4 points of steps computed again, and 1.5 to 2 of standing still. [Saves cost 1.3 s each](pacing-short-tasks.md), which is 1.5 to 3 points more, and no rule for the interval gains over one. That leaves at most a point for the slow machine and all else, so the target needs cheaper saves or restarts.
+[Restart phases](restart-phases.md) lists what has not been tried there.
