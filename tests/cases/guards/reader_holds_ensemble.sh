@@ -10,7 +10,7 @@ await_text step runs/0/1/stdout || result reader_holds_ensemble 0 "the member di
 if [[ $2 == control ]]; then "${other[@]}" tail -f runs/0/1/stdout > /dev/null &
 else "${other[@]}" ./read_lock runs/0/1/stdout 100 & fi
 await_text 'members done' log || await_text 'members done' log
-done=$(find runs -name done | wc -l)
+done=$(find runs -name "done" | wc -l)
 ((done == 3)) && result reader_holds_ensemble 1
 result reader_holds_ensemble 0 "$done of 3 members are done after 40 s;" \
   "$("${owner[@]}" "$BIN/tidelock" status | grep '^Progress\|^Held' | tr '\n' ';') it said [$(cat log)]"

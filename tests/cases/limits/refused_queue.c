@@ -28,7 +28,7 @@ static void repair(void) {
 }
 
 int main(int argc, char** argv) {
-  const int mirrored = *argv[1] == 'm', loop = *argv[2], deaths = atoi(argv[4]);
+  const int mirrored = *argv[1] == 'm', loop = (unsigned char)*argv[2], deaths = atoi(argv[4]);
   const double rest = atof(argv[3]), calm = atof(argv[5]), end = calm + atof(argv[6]);
   int rank, size, reports, flag = 1;
   long *base, one = 1, ticket;
