@@ -13,6 +13,7 @@
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/port/account.hpp"
+#include "mpi/port/flush.hpp"
 
 namespace tidelock::mpi::checkpoint {
 namespace {
@@ -91,6 +92,7 @@ void JointCall::run(const char* name) {
     if (request.step < 0) throw Error(MPI_ERR_ARG, "step {} is negative", request.step);
     wish.is_window = comm_.rank() == 0 && is_window(request.name);
     wish.is_of_all_members = is_of_all_members(request.name);
+    if (is_save) port::flush_output();
     prepare();
     wish.is_needless = is_needless;
     await_results_of_saves(request.name);

@@ -3,10 +3,8 @@
 #include "mpi/port/flush.hpp"
 
 #include <dlfcn.h>
-#include <link.h>
 #include <pthread.h>
 #include <stdio_ext.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <array>
@@ -14,17 +12,22 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
-#include <cstring>
-#include <span>
-#include <string_view>
 
+#include "mpi/port/fortran_units.hpp"
+#include "mpi/port/port.hpp"
 #include "mpi/port/python.hpp"
 #include "mpi/port/python_files.hpp"
 #include "mpi/port/threads.hpp"
 
-// Closes flang's units. Null unless the program holds that runtime.
-// NOLINTNEXTLINE(readability-identifier-naming,bugprone-reserved-identifier)
-extern "C" [[gnu::weak, gnu::visibility("default")]] void _FortranAProgramEndStatement();
+// glibc's list of streams.
+// NOLINTBEGIN(readability-identifier-naming,bugprone-reserved-identifier)
+extern "C" {
+[[gnu::visibility("default")]] void _IO_list_lock();
+[[gnu::visibility("default")]] void _IO_list_unlock();
+[[gnu::visibility("default")]] std::FILE* _IO_iter_begin();
+[[gnu::visibility("default")]] std::FILE* _IO_iter_next(std::FILE* stream);
+}
+// NOLINTEND(readability-identifier-naming,bugprone-reserved-identifier)
 
 namespace tidelock::mpi::port {
 namespace {
@@ -33,11 +36,16 @@ using Function = void (*)();
 
 constexpr unsigned kSecondsForEach = 3;
 
+// fflush(nullptr) would wait for any thread that waits for input.
 void flush_c() {
-  __fsetlocking(stdin, FSETLOCKING_BYCALLER);  // a thread that waits for input holds its lock
-  std::fflush(stdout);
-  std::fflush(nullptr);
+  _IO_list_lock();
+  for (std::FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) {
+    if (__fwriting(stream) != 0 && __fpending(stream) > 0) std::fflush(stream);
+  }
+  _IO_list_unlock();
 }
+
+void flush_stdout() { std::fflush(stdout); }
 
 // By their symbols, because this library may have a C++ runtime of its own.
 void flush_cpp() {
@@ -56,38 +64,8 @@ void flush_python() {
   python::flush_files();
 }
 
-std::span<const Function> destructors_of(const dl_phdr_info& library) {
-  ElfW(Addr) address = 0;
-  std::size_t bytes = 0;
-  for (const auto& segment : std::span(library.dlpi_phdr, library.dlpi_phnum)) {
-    if (segment.p_type != PT_DYNAMIC) continue;
-    const auto* entry = reinterpret_cast<const ElfW(Dyn)*>(library.dlpi_addr + segment.p_vaddr);
-    for (; entry->d_tag != DT_NULL; ++entry) {
-      if (entry->d_tag == DT_FINI_ARRAY) address = library.dlpi_addr + entry->d_un.d_ptr;
-      if (entry->d_tag == DT_FINI_ARRAYSZ) bytes = entry->d_un.d_val;
-    }
-  }
-  return {reinterpret_cast<const Function*>(address), bytes / sizeof(Function)};
-}
-
-// libgfortran's own flush of all units skips those from `newunit`, and waits for a statement that
-// is under way. Its destructors do neither. Python's packages bring copies under longer names.
-void close_fortran_units() {
-  const rlimit no_files{};  // a thread that writes on would open its unit anew, and truncate it
-  setrlimit(RLIMIT_NOFILE, &no_files);
-  if (&_FortranAProgramEndStatement != nullptr) _FortranAProgramEndStatement();
-  const auto close_units = [](dl_phdr_info* library, std::size_t /*size*/, void* /*unused*/) {
-    if (std::string_view(basename(library->dlpi_name)).starts_with("libgfortran")) {
-      const auto destructors = destructors_of(*library);
-      for (auto each = destructors.rbegin(); each != destructors.rend(); ++each) (*each)();
-    }
-    return 0;
-  };
-  dl_iterate_phdr(close_units, nullptr);
-}
-
 // Fortran comes last, since other threads can no longer use its units.
-constexpr std::array kSteps{flush_c, flush_cpp, flush_python, close_fortran_units};
+constexpr std::array kSteps{flush_stdout, flush_c, flush_cpp, flush_python, close_fortran_units};
 std::atomic<std::size_t> next_step = 0;
 std::atomic<pthread_t> flusher{};
 Function at_end = nullptr;
@@ -110,6 +88,14 @@ Function at_end = nullptr;
 }
 
 }  // namespace
+
+void flush_output() {
+  const Callout callout;
+  if (!Entry::threaded) flush_cpp();  // they have no locks
+  flush_c();
+  flush_fortran_units();
+  if (python::is_running()) python::flush_known_files();
+}
 
 void flush_output_and(void (*leave)()) {
   if (pthread_t nobody{}; !flusher.compare_exchange_strong(nobody, pthread_self())) {

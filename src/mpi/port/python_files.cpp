@@ -1,8 +1,11 @@
 #include "mpi/port/python_files.hpp"
 
+#include <utility>
+
 #include "mpi/port/python.hpp"
 #include "mpi/port/python_api.hpp"
 #include "mpi/port/python_owner.hpp"
+#include "mpi/port/written_files.hpp"
 
 namespace tidelock::mpi::port::python {
 namespace {
@@ -11,18 +14,33 @@ namespace {
 // have survived, from the last imported to the first, but not globals that have outlived their
 // module. A module that is added last gives the moment between the two steps.
 constexpr const char* kFiles = R"(
-import _io, atexit, gc, sys
+import _io, atexit, gc, sys, weakref
 
 def all_files() -> list:
     return [each for each in gc.get_objects() if issubclass(type(each), _io._IOBase)]
 
-def flush_files() -> None:
-    for file in [sys.stdout, sys.stderr] + all_files():
+def is_written(file) -> bool:
+    try:
+        return not file.closed and file.writable()
+    except Exception:
+        return False
+
+def flush(files: list) -> None:
+    for file in filter(is_written, [sys.stdout, sys.stderr] + files):
         try:
-            if file.writable():
-                file.flush()
+            file.flush()
         except Exception:
             pass
+
+def flush_files() -> None:
+    flush(all_files())
+
+known: list = []
+
+def flush_known_files(has_new: int) -> None:
+    if has_new or not all(is_written(each()) for each in known):
+        known[:] = map(weakref.ref, filter(is_written, all_files()))
+    flush([each() for each in known])
 
 def globals_without_module() -> list:
     objects = gc.get_objects()
@@ -64,19 +82,37 @@ def add_last_module() -> None:
 Method keeps_objects_method{"keeps_objects",
                             [](void*, void*) { return Py_BuildValue("i", int{keeps_objects()}); }};
 
-// The names are never freed.
+void run(const char* code, void* names) {
+  PyObject_CallMethod(PyImport_AddModule("builtins"), "exec", "sO", code, names);
+  PyErr_Clear();
+}
+
+// With the interpreter's lock. The names are never freed.
+void* define_names() {
+  void* names = Py_BuildValue("{sN}", keeps_objects_method.name, keeps_objects_method.callable());
+  run(kFiles, names);
+  return names;
+}
+
 void run_with_files(const char* statement) {
   const Gil gil;
-  void* names = Py_BuildValue("{sN}", keeps_objects_method.name, keeps_objects_method.callable());
-  for (const char* code : {kFiles, statement}) {
-    PyObject_CallMethod(PyImport_ImportModule("builtins"), "exec", "sO", code, names);
-    PyErr_Clear();
-  }
+  run(statement, define_names());
 }
 
 }  // namespace
 
 void flush_files() { run_with_files("flush_files()"); }
+
+// To look through all objects can take seconds, so that is done only if a file has been opened.
+void flush_known_files() {
+  static void* names = nullptr;
+  static auto& last = *new std::vector<WrittenFile>;
+  const Gil gil;
+  if (names == nullptr) names = define_names();
+  const std::vector<WrittenFile> files = written_files();
+  const bool has_new = std::exchange(last, files) != files;
+  run(has_new ? "flush_known_files(1)" : "flush_known_files(0)", names);
+}
 
 void close_files_at_exit() {
   if (is_running()) run_with_files("atexit.register(add_last_module)");

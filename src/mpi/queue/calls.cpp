@@ -9,6 +9,7 @@
 #include "mpi/core/error_codes.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/port/flush.hpp"
 #include "mpi/port/teams.hpp"
 #include "mpi/port/waiting.hpp"
 #include "mpi/queue/queue.hpp"
@@ -164,6 +165,7 @@ Task take(Comm& comm, const char* name, const Layout& layout) {
 
 void done(Comm& comm, const char* name, Task task, const void* result) {
   const Wish wish = meet(comm, [&](Wish& own) {
+    port::flush_output();
     const Queue& queue = Queue::named(name);
     own = {.name = wire::CheckpointName::of(name), .numbers = {task, -1}};
     own.all_hold = queue.held == task;
