@@ -170,6 +170,8 @@ static_assert(kHarmless < kPauseLimit && kPauseLimit < kBound);
 // After a silence has held up a lock's queue, a waiter keeps its place for this long unheard.
 inline constexpr Time kAnswerWait = 600ms;
 static_assert(kSilenceLimit + 2 * (kAnswerWait + 2 * kTick) < kBound);
+// A queue waits this long for a rank that has been told of a report to come and repair it.
+inline constexpr Time kRepairWait = 100ms;
 
 // A machine that wakes, and finds that the others have run on.
 inline constexpr Time kLongestHold = 2s;  // of new suspicions

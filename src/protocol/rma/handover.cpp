@@ -42,6 +42,11 @@ void Server::archive(Archive& io, Rank rank, ContextId window) {
   target.ledger.archive(io);
   io(target.exclusive_until, target.hold_up, target.contended_since);
   io.array(target.unheard);
+  RepairWait& wait = target.repair_wait;
+  io(wait.refusals, wait.until, wait.overtaken_at);
+  std::vector<Rank> told(wait.told.begin(), wait.told.end());
+  io.array(told);
+  wait.told.insert(told.begin(), told.end());
 
   std::vector<Epoch*> epochs;
   for (LockQueue::List* list : {&target.lock.holders(), &target.lockless, &target.lock.waiters()}) {

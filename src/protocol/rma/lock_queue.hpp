@@ -15,6 +15,10 @@ class LockQueue {
     ++waiting_;
   }
 
+  void put_first(Epoch& waiter) {
+    waiters_.splice(waiters_.begin(), waiters_, waiters_.iterator_to(waiter));
+  }
+
   void grant(Epoch& epoch) {
     invariant(epoch.state == Epoch::State::kWaiting, "only a waiter is granted");
     invariant(admits(epoch.mode), "an exclusive holder is the only one");

@@ -235,6 +235,8 @@ void Server::retire(Target& target, wire::ReportId through) {
   drop_digests(target, through);
   target.ledger.retire(through);
   if (target.ledger.reports().empty()) target.memory->follow_reports({});
+  target.repair_wait.told.clear();
+  target.repair_wait.refusals = 0;
   std::erase_if(target.unheard, [&](const auto& each) { return each.report <= through; });
 }
 

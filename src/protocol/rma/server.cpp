@@ -170,6 +170,9 @@ void Server::open(const wire::Record& request, Arrival arrival) {
     return target->lockless.push_back(epoch);
   }
   target->lock.enqueue(epoch);
+  if (!target->repair_wait.told.empty()) [[unlikely]] {
+    put_first_if_told(epoch);
+  }
   advance(*target);
 }
 
@@ -222,12 +225,17 @@ void Server::grant_waiters(Target& target) {
       }
     }
     Epoch* next = target.lock.next();
-    if (next == nullptr || !ready(*next) || target.dying > 0 || keeps_locks_out(target)) break;
+    if (next == nullptr) break;
+    if (target.repair_wait.is_on()) [[unlikely]] {
+      if (awaits_repair(*next)) break;
+      if (next->arrived_by < target.repair_wait.overtaken_at) ask_overtaken(target);
+    }
+    if (!ready(*next) || target.dying > 0 || keeps_locks_out(target)) break;
     if (allowance_ <= 0 && !next->parked.empty()) return schedule(target);
     grant(*next);
   }
   if (target.lock.waiting() == 0) {
-    target.contended_since.reset();
+    if (std::exchange(target.contended_since, std::nullopt)) target.repair_wait.told.clear();
   } else if (!target.contended_since) {
     target.contended_since = now_;
     watch(target);
@@ -360,6 +368,7 @@ Time Server::exclusive_until(const Target& target) {
 bool Server::refuse(Epoch& epoch) {
   reply(epoch.target->rank, epoch.origin,
         wire::Over{epoch.id, Ending::kUnseenReport, epoch.unseen});
+  await_repair_by(epoch);
   if (epoch.direct) {
     epoch.state = Epoch::State::kRefused;
     return true;

@@ -170,6 +170,12 @@ class Server {
   void pass_silent_waiters(Target& target);
   void note_hold_up(Target& target, Cause cause);
 
+  // repair_wait.cpp
+  void await_repair_by(const Epoch& refused);
+  void put_first_if_told(Epoch& waiter);
+  bool awaits_repair(const Epoch& next) const;
+  void ask_overtaken(Target& target);
+
   // holding.cpp
   bool is_still_wanted(Epoch& epoch, bool writes);
   bool was_wanted_at(Epoch& epoch, Time needed);

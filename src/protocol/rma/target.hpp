@@ -4,6 +4,7 @@
 #include <boost/container/flat_map.hpp>
 #include <list>
 #include <memory>
+#include <set>
 
 #include "protocol/rma/bounds.hpp"
 #include "protocol/rma/digests.hpp"
@@ -39,6 +40,16 @@ struct HoldUp {
   std::optional<Inquiry> inquiry;
 
   bool has_delayed(const Epoch& waiter) const { return waiter.arrived_by < ended_at; }
+};
+
+// A queue's wait for those that have been told of a report: see repair_wait.cpp.
+struct RepairWait {
+  std::set<Rank> told;         // and not yet back
+  std::uint64_t refusals = 0;  // since the last repair
+  Time until{};
+  Time overtaken_at = kLongAgo;  // on the lease clock, by one of them
+
+  bool is_on() const { return !told.empty() || overtaken_at != kLongAgo; }
 };
 
 struct Target {
@@ -101,6 +112,7 @@ struct Target {
   std::uint64_t comparison_after_stores = 0;  // the first since a holder could store directly
   std::list<Answer> answers;
   HoldUp hold_up;
+  RepairWait repair_wait;
   std::optional<Time> contended_since;
   bool review_due = false;  // of its holders
 
