@@ -117,7 +117,8 @@ class ServerTest : public testing::Test, Server::Host {
   }
   bool has_room(Rank /*origin*/, std::uint64_t& /*place*/) override { return !backed_up; }
   Time lease_time() override { return now; }
-  Time wanted_at(Rank origin, Time /*needed*/) override {
+  Time wanted_at(Rank origin, Time needed) override {
+    if (needed == now) asked.insert(origin);
     return silent == origin ? last_echo : now;
   }
   bool leased(Rank /*origin*/) override { return true; }
@@ -132,6 +133,7 @@ class ServerTest : public testing::Test, Server::Host {
   bool backed_up = false;
   std::optional<Rank> silent;  // its machine, which has it alone
   Time last_echo = kLongAgo;   // from there
+  std::set<Rank> asked;        // for an echo of the present time
   Time now{};
   bool is_round_due = false;
   Aliases turns{[this] { is_round_due = true; }};
@@ -679,6 +681,69 @@ TEST_F(ServerTest, WhetherAnEpochArrivedWholeDependsOnItsDeliveriesAndNotOnTheCl
   EXPECT_FALSE(last_ack().kept);  // in two pieces, but both before its grant
   replies[Kind::kAck].pop_back();
   EXPECT_TRUE(last_ack().kept);
+}
+
+// Rank 1 has died with the lock, for which all the others wait with whole epochs.
+class RepairWaitTest : public ServerTest {
+ protected:
+  static constexpr Rank kLast = 101;
+
+  RepairWaitTest() {
+    expose(1);
+    lock(1, 1, Mode::kExclusive);
+    for (Rank origin = 2; origin <= kLast; ++origin) {
+      later();
+      lock(origin, 1, Mode::kExclusive);
+      put(origin, 1, {0, 8});
+      sync(origin, 1, Purpose::kUnlock);
+    }
+    server.origin_changed(1, wire::Condition::kFailed);
+    later();
+  }
+
+  void come_back(Rank origin, bool repairs) {
+    post(origin, wire::Lock{.epoch = 2, .window = 1, .seen = 1, .far = 1});
+    if (repairs) post(origin, wire::Confirm{2, 0, 1});
+    later();
+    asked.clear();
+    post(origin, wire::Sync{2, 1, Purpose::kUnlock});
+    finish([] { return 0; });
+  }
+};
+
+TEST_F(RepairWaitTest, OneRankIsRefusedAndTheOthersGoOnInOrderAfterItsRepair) {
+  EXPECT_EQ(sent(Kind::kOver), 1);
+  EXPECT_EQ(sent(Kind::kAck), 0);
+  come_back(2, true);
+  EXPECT_EQ(sent(Kind::kOver), 1);
+  EXPECT_EQ(sent(Kind::kAck), kLast - 1);
+  EXPECT_EQ(bytes[0], std::byte{kLast});
+}
+
+TEST_F(RepairWaitTest, AllWhoWereOvertakenAreAskedAtOnce) {
+  silent = 3;
+  come_back(2, true);
+  EXPECT_EQ(sent(Kind::kAck), 1);
+  EXPECT_EQ(asked.size(), kLast - 2);
+}
+
+TEST_F(RepairWaitTest, NobodyActsUntoldIfTheFirstDoesNotRepair) {
+  come_back(2, false);
+  EXPECT_EQ(sent(Kind::kOver), 3);
+  EXPECT_EQ(bytes[0], std::byte{0});
+  come_back(4, true);
+  EXPECT_EQ(sent(Kind::kOver), 3);
+  EXPECT_EQ(bytes[0], std::byte{kLast});
+}
+
+TEST_F(RepairWaitTest, RanksThatNeverComeBackHoldTheQueueUpOnlyAFewTimes) {
+  int waits = 0;
+  for (; sent(Kind::kOver) < kLast - 1 && waits < 100; ++waits) {
+    now += timing::kRepairWait;
+    server.tick();
+  }
+  EXPECT_EQ(waits, 6);
+  EXPECT_EQ(sent(Kind::kAck), 0);
 }
 
 }  // namespace
