@@ -69,6 +69,11 @@ inline constexpr Time kPingEvery = 80ms;
 inline constexpr Time kLateAfter = 250ms;          // and twice the worst recent round trip
 static_assert(kLongestStep + kTick < kLateAfter);  // a machine's own stall makes no other late
 
+// A queue's results that were read ahead are given out for this long, and its drop outwaits that.
+inline constexpr Time kReadAheadFor = 50ms;
+inline constexpr Time kDropQueueAfter = 60ms;
+static_assert(kDropQueueAfter * 85 >= kReadAheadFor * 100, "even if the reader's clock is slower");
+
 // The roll call.
 inline constexpr Time kCallEvery = 200ms;
 inline constexpr Time kAskAroundAfter = 1s;

@@ -5,6 +5,7 @@
 #include <array>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <random>
 
 #include "harness/program.hpp"
@@ -450,6 +451,84 @@ CASE(drops_under_a_holder) {
     work_off(MPI_COMM_SELF);
   }
   CHECK_MPI(MPI_Win_free(&win));
+}
+
+// Rank 0 takes and records. The others make no call on the queue, and save under its tasks' names.
+CASE(workers_save) {
+  protect();
+  MPI_Comm workers = split(me == 0 ? MPI_UNDEFINED : 1);
+  for (int round = 0; round < 2; ++round) {
+    if (me == 0) CHECK_EQ(take(MPI_COMM_SELF), 0);
+    barrier();
+    for (MPI_Count task = 0; me != 0 && task < 2; ++task) {  // nobody has taken the second
+      CHECK_EQ(saved_step(task, workers), MPIX_STEP_NONE);
+      save(task, 5, workers);
+      CHECK_EQ(saved_step(task, workers), 5);
+    }
+    barrier();
+    if (me == 0) done(0, MPI_COMM_SELF);
+    barrier();
+    if (me != 0) {
+      while (saved_step(0, workers) != MPIX_STEP_NONE) sleep_for(0.005);
+      save(0, 6, workers);
+      CHECK_EQ(saved_step(0, workers), MPIX_STEP_NONE);
+    }
+    barrier();
+    if (me == 0) {
+      CHECK_MPI(MPIX_Checkpoint_drop(kName));
+      CHECK_EQ(take(MPI_COMM_SELF), MPIX_TASK_NONE);
+    }
+  }
+}
+
+// Rank 1 has read ahead, and its engine is stopped while rank 0 drops the queue and makes another.
+CASE(reads_across_a_drop) {
+  if (me == 0) work_off(MPI_COMM_SELF);
+  barrier();
+  if (me == 1) {
+    CHECK_EQ(result_of(0), answer_to(0));
+    printf("has read through engine %d\n", getppid());
+    await_cue("read");
+    std::ofstream(option("cues", "") + "/reading").close();
+    CHECK_EQ(result_of(1), -1);
+  } else {
+    await_cue("drop");
+    CHECK_MPI(MPIX_Checkpoint_drop(kName));
+    CHECK_EQ(take(MPI_COMM_SELF), 0);
+    printf("dropped\n");
+  }
+  barrier();
+  if (me == 0) work_off(MPI_COMM_SELF);
+}
+
+// What follows a drop is for a new queue, unless it goes on with a loop over the old one.
+CASE(takes_after_a_drop) {
+  MPI_Count size = 0;
+  int bytes = 0;
+  if (me == 0) CHECK_EQ(take(MPI_COMM_SELF), 0);
+  if (me == 0) CHECK_EQ(take(MPI_COMM_SELF), 0);
+  barrier();
+  if (me == 1) CHECK_MPI(MPIX_Queue_info(kName, &size, &bytes));
+  if (me == 2) CHECK_EQ(take(MPI_COMM_SELF), 1);
+  barrier();
+  if (me == 0) CHECK_MPI(MPIX_Checkpoint_drop(kName));
+  barrier();
+  MPI_Count task = MPIX_TASK_NONE;
+  const auto take_of_six = [&] {
+    CHECK_MPI(MPIX_Queue_take(MPI_COMM_SELF, kName, 6, sizeof(long), &task));
+    return task;
+  };
+  if (me == 1) CHECK_EQ(take_of_six(), 0);  // it has only asked about the old queue
+  barrier();
+  if (me == 2) CHECK_EQ(take_of_six(), 1);  // it was in a loop, but with other sizes
+  barrier();
+  if (me == 0) {
+    CHECK_MPI(MPIX_Queue_info(kName, &size, &bytes));
+    CHECK_EQ(size, 6);
+    CHECK_EQ(take(MPI_COMM_SELF), MPIX_TASK_NONE);
+    take_of_six();
+  }
+  for (; task != MPIX_TASK_NONE; take_of_six()) done(task, MPI_COMM_SELF);
 }
 
 // Rank 1 records a task and then computes, so the drop of its checkpoint is pending while rank 0

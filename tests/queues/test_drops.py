@@ -1,8 +1,12 @@
 """Nothing of a dropped queue reaches a new one of that name, whatever its takers are doing."""
 
+import signal
+
 import pytest
 
 from harness.cases import passed
+from harness.faults import deliver
+from harness.process import eventually
 from queues.support import PROGRAM, await_take
 
 LAYOUT = {"ranks": 2, "machines": 3}
@@ -20,6 +24,30 @@ def test_a_save_that_has_begun_is_overtaken_by_the_drop(mpi, points, tmp_path):
         (tmp_path / cue).touch()
     job.wait_for("^dropped")
     saving.release()
+    assert passed(job.wait()) == [0, 1]
+
+
+@pytest.mark.parametrize("on_disk", [False, True])
+def test_the_saves_of_workers_belong_to_the_queue_of_their_master(mpi, tmp_path, on_disk):
+    options = ["--checkpoint-dir", tmp_path] * on_disk
+    result = mpi.run(PROGRAM, "workers_save", ranks=3, machines=3, options=options)
+    assert passed(result) == [0, 1, 2]
+
+
+def test_only_a_loop_over_the_dropped_queue_gets_no_task(mpi):
+    assert passed(mpi.run(PROGRAM, "takes_after_a_drop", ranks=3, machines=3)) == [0, 1, 2]
+
+
+def test_results_that_were_read_ahead_end_with_their_queue(mpi, tmp_path):
+    job = mpi.start(PROGRAM, "reads_across_a_drop", f"cues={tmp_path}", ranks=2, machines=5)
+    (tmp_path / "all").touch()
+    engine = int(job.wait_for(r"^has read through engine (\d+)\n")[1])
+    assert not deliver(signal.SIGSTOP, [engine])
+    (tmp_path / "drop").touch()
+    job.wait_for("^dropped")
+    (tmp_path / "read").touch()
+    eventually((tmp_path / "reading").exists)
+    assert not deliver(signal.SIGCONT, [engine])
     assert passed(job.wait()) == [0, 1]
 
 

@@ -251,6 +251,7 @@ class Job::Process final : public Host {
     job_.now_.window.resize(std::max<std::size_t>(job_.now_.window.size(), bytes));
   }
 
+  Time now() override { return {}; }
   void pause(int /*round*/) override { yield(); }
 
   Standing standing(Rank rank) override {

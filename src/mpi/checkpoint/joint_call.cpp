@@ -96,7 +96,7 @@ void JointCall::run(const char* name) {
     prepare();
     wish.is_needless = is_needless;
     await_results_of_saves(request.name);
-    if (right_to_name != nullptr) wish.right = right_to_name(request.name.text());
+    wish.right = right_to_name(request.name.text(), is_save, comm_.rank() == 0);
     if (is_save)
       wish.after = wish.right.queue != 0 ? wish.right.queue - 1 : last_dropped_owner(request.name);
   });

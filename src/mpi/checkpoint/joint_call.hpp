@@ -11,11 +11,11 @@ namespace tidelock::mpi::checkpoint {
 // A rank's right to the checkpoint of a task.
 struct TaskRight {
   bool is_stale = false;    // at any rank, so a save succeeds and saves nothing
-  std::uint64_t queue = 0;  // from which it holds the task: see wire::CheckpointClaim
+  std::uint64_t queue = 0;  // of which it is a task: see wire::CheckpointClaim
 };
 
-// Set by the queues. Every rank calls it for each save and restore.
-inline TaskRight (*right_to_name)(std::string_view name) = nullptr;
+// Set by the queues. Every rank calls it for each save and restore, and one `is_first` among them.
+inline TaskRight (*right_to_name)(std::string_view name, bool is_save, bool is_first) = nullptr;
 
 class JointCall {
  public:

@@ -39,12 +39,15 @@ bool is_window(const Name& name) {
          MirrorCall(MirrorCall::Task::kPeek, name.text()).await() == MirrorCall::Outcome::kDone;
 }
 
-std::uint64_t last_dropped_owner(const Name& name) {
-  const auto owner = protocol::queue::owner_of(name.text());
-  if (!owner || owner->queue.empty()) return 0;
-  const MirrorCall latest(MirrorCall::Task::kPeek, owner->queue);
+std::uint64_t last_dropped(std::string_view window) {
+  const MirrorCall latest(MirrorCall::Task::kPeek, window);
   const bool is_there = latest.await() == MirrorCall::Outcome::kDone;
   return latest.has_target() ? latest.target() - (is_there ? 1 : 0) : 0;
+}
+
+std::uint64_t last_dropped_owner(const Name& name) {
+  const auto owner = protocol::queue::owner_of(name.text());
+  return owner && !owner->queue.empty() ? last_dropped(owner->queue) : 0;
 }
 
 void drop(const Name& name) {

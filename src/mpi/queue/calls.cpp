@@ -46,7 +46,7 @@ Wish combine(const Wish& lower, const Wish& higher) {
   both.any_seated |= higher.any_seated;
   both.any_checkpoint |= higher.any_checkpoint;
   both.any_holds |= higher.any_holds;
-  both.all_hold &= higher.all_hold;
+  both.all_hold &= higher.all_hold && lower.held_from == higher.held_from;
   both.held_from = std::max(lower.held_from, higher.held_from);
   return both;
 }
@@ -66,10 +66,7 @@ Wish meet(Comm& comm, const std::function<void(Wish&)>& prepare) {
   return wish;
 }
 
-struct Outcome {
-  Task task = Client::kNone;
-  bool has_taken_over = false;
-  Rank queue = 0;  // its number
+struct Outcome : Taken {
   int error_class = MPI_SUCCESS;
   std::array<char, 240> message{};
 
@@ -105,20 +102,32 @@ void check_whole(const Comm& comm) {
   if (auto error = message::obstacle(comm.context, peer)) throw *std::move(error);
 }
 
-// A take that was under way, or still to come, when its queue was dropped finds nothing left. Only
-// the one after that makes a new queue.
-void take_for(Comm& comm, Queue& queue, Client::Past past, const Layout& layout, Outcome& outcome) {
+// `number` is that of the queue which the take has found.
+Client::Past past_of(const Wish& wish, Rank number) {
+  // Without teams, a taker that has lost a rank meanwhile may not have done the last task.
+  const bool had_last = port::team_count() > 0 ? wish.any_holds : wish.all_hold;
+  if (had_last && wish.held_from == number) return Client::Past::kHadLast;
+  return wish.any_seated ? Client::Past::kSeated : Client::Past::kUnseated;
+}
+
+// A loop over a queue ends when that is dropped, and so does a take that is under way. Any other
+// take is meant for whichever queue has the name now.
+void take_for(Comm& comm, Queue& queue, const Wish& wish, const Layout& layout, Outcome& outcome) {
   const Taker taker = taker_of(comm.group->members());
   const std::int64_t bytes = layout.seat(first_seats());
+  const bool is_in_loop = queue.loop == layout;
+  if (is_in_loop && queue.is_gone(queue.held_from)) return;
   std::optional<Task> task;
   bool is_waiting = false;
   const auto look = [&](Client& client) {
     if (is_waiting && !client.has_news()) return;
-    task = client.take(taker, is_waiting ? Client::Past::kUnseated : past, layout);
-    outcome.has_taken_over = client.has_taken_over();
     outcome.queue = queue.number();
+    task = client.take(taker, is_waiting ? Client::Past::kUnseated : past_of(wish, outcome.queue),
+                       layout);
+    outcome.has_taken_over = client.has_taken_over();
   };
-  if (!queue.use(bytes, look) && !(queue.has_ended && queue.use(bytes, look))) return;
+  const bool may_be_outdated = !is_in_loop && queue.is_open();
+  if (!queue.use(bytes, look) && !(may_be_outdated && queue.use(bytes, look))) return;
   is_waiting = true;
   port::Waiting waiting;
   for (int round = 0; !task; ++round) {
@@ -129,12 +138,6 @@ void take_for(Comm& comm, Queue& queue, Client::Past past, const Layout& layout,
     if (!queue.use(bytes, look)) return;
   }
   outcome.task = *task;
-}
-
-Client::Past past_of(const Wish& wish) {
-  // Without teams, a taker that has lost a rank meanwhile may not have done the last task.
-  if (port::team_count() > 0 ? wish.any_holds : wish.all_hold) return Client::Past::kHadLast;
-  return wish.any_seated ? Client::Past::kSeated : Client::Past::kUnseated;
 }
 
 Task take(Comm& comm, const char* name, const Layout& layout) {
@@ -148,17 +151,18 @@ Task take(Comm& comm, const char* name, const Layout& layout) {
              .numbers = {layout.tasks, layout.result_bytes}};
       own.any_seated = queue->is_seated;
       own.any_holds = queue->held == Client::kLast;
+      own.held_from = own.any_holds ? queue->held_from : 0;
       own.all_hold = own.any_holds && queue->taker->compare(*comm.group) != MPI_UNEQUAL;
     });
-    const Outcome outcome = act_for_all(
-        comm, [&](Outcome& own) { take_for(comm, *queue, past_of(wish), layout, own); });
+    Outcome outcome =
+        act_for_all(comm, [&](Outcome& own) { take_for(comm, *queue, wish, layout, own); });
     outcome.check();
-    queue->note_taken(outcome.task, comm.group, outcome.has_taken_over);
-    queue->held_from = outcome.queue;
+    outcome.layout = layout;
+    queue->note_taken(outcome, comm.group);
     return outcome.task;
   } catch (const Error& error) {
     if (queue != nullptr && is_fault_class(error.error_class()))
-      queue->note_taken(std::nullopt, comm.group, false);
+      queue->note_missed_take(comm.group);
     throw;
   }
 }
@@ -170,9 +174,8 @@ void done(Comm& comm, const char* name, Task task, const void* result) {
     own = {.name = wire::CheckpointName::of(name), .numbers = {task, -1}};
     own.all_hold = queue.held == task;
     own.any_checkpoint = !own.all_hold || queue.has_checkpoint;
-    if (!own.all_hold) return;
-    own.held_from = queue.held_from;
-    queue.settle_saves(false);
+    if (own.all_hold || (queue.loop && queue.has_given_up(task))) own.held_from = queue.held_from;
+    if (own.all_hold) queue.settle_saves(false);
   });
   if (task == Client::kLast && wish.all_hold) return;
   Queue& queue = Queue::named(name);

@@ -8,6 +8,7 @@
 #include "mpi/queue/window_host.hpp"
 #include "protocol/queue/opening.hpp"
 #include "protocol/queue/survey.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::mpi::queue {
 namespace {
@@ -48,12 +49,14 @@ Rank clear(const std::string& name) {
   if (stored.await() == MirrorCall::Outcome::kMissing) return 0;
   stored.check();
   const Closed closed = close(name);
+  const Time results_expire = read_clock() + timing::kDropQueueAfter;
   point("queue_closed");
   const std::uint64_t number = closed.number != 0 ? closed.number : wire::kUnopenedQueue;
   drop_now(name, closed.tasks, {.for_queue = number, .ends_queue = 1});
   std::set<Task> others(stored.listed().begin(), stored.listed().end());
   std::erase_if(others, [&](Task task) { return closed.tasks.contains(task); });
   drop_now(name, others, {.for_queue = number});
+  if (closed.number != 0) sleep_until(results_expire);
   point("queue_cleared");
   return closed.number;
 }

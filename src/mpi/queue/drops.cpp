@@ -2,10 +2,12 @@
 
 #include <map>
 
+#include "base/clock.hpp"
 #include "mpi/checkpoint/task_names.hpp"
 #include "mpi/core/error.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/port/waiting.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::mpi::queue {
 namespace {
@@ -14,27 +16,33 @@ using checkpoint::CheckpointCall;
 using checkpoint::Name;
 using checkpoint::Outcome;
 
+// Drops that are under way together share a commit of the catalog.
+constexpr std::size_t kMostAtOnce = 256;
+
 wire::CheckpointCall request(checkpoint::Task task, std::string_view name,
                              const wire::CheckpointClaim& claim) {
   return checkpoint::for_task(
       {.call = fresh_contexts(1), .task = task, .name = Name::of(name), .claim = claim});
 }
 
-// Whether it has succeeded, once it has ended.
-std::optional<bool> test(CheckpointCall& call) try {
+// None until it has ended.
+std::optional<Outcome> test(CheckpointCall& call) try {
   const std::optional<Outcome> outcome = call.test(comm_of(MPI_COMM_SELF));
   if (outcome == Outcome::kNone && !port::lost_majority() && !port::expelled()) return std::nullopt;
-  return outcome == Outcome::kDone;
+  return outcome.value_or(Outcome::kAbandoned);
 } catch (const Error&) {
-  return false;
+  return Outcome::kAbandoned;
+}
+
+template <class Result>
+bool is_fault_of_disk(Result outcome) {
+  return outcome == Result::kNoSpace || outcome == Result::kFileError;
 }
 
 }  // namespace
 
-// Drops that are under way together share a commit of the catalog.
 void drop_now(std::string_view queue, const std::set<protocol::queue::Task>& tasks,
               const wire::CheckpointClaim& claim) {
-  constexpr std::size_t kMostAtOnce = 256;
   std::map<Name, CheckpointCall> calls;
   const auto await_all = [&] {
     for (auto& [name, call] : calls) checkpoint::check(call.await(nullptr).outcome, name);
@@ -54,41 +62,58 @@ void Drops::begin(protocol::queue::Task task) {
   const std::string name = checkpoint_name(queue_, task);
   if (name.size() > Name::kLongest) return dropped_.push_back(task);
   checkpoint::await_results_of_saves(Name::of(name));
-  forgetting_.emplace_back(task, request(checkpoint::Task::kForget, name, claim_));
+  to_forget_.push_back(task);
+  sync_again_at_ = {};
   schedule();
   advance();
 }
 
 void Drops::advance() {
   forgetting_.remove_if([this](auto& each) {
-    const std::optional<bool> is_forgotten = test(each.second);
+    const std::optional<Outcome> outcome = test(each.second);
     const bool has_folder = port::channel.page->folder_job != 0;
-    if (has_folder ? is_forgotten.has_value() : is_forgotten == true)
+    if (has_folder ? outcome.has_value() : outcome == Outcome::kDone)
       (has_folder ? unsynced_ : dropped_).push_back(each.first);
-    return is_forgotten.has_value();
+    return outcome.has_value();
   });
   if (const std::optional<wire::MirrorOutcome> outcome = sync_ ? sync_->test() : std::nullopt) {
     sync_.reset();
-    if (outcome != wire::MirrorOutcome::kDone) syncing_.clear();
-    for (const protocol::queue::Task task : std::exchange(syncing_, {}))
-      dropping_.emplace_back(
-          task, request(checkpoint::Task::kDrop, checkpoint_name(queue_, task), claim_));
+    for (const protocol::queue::Task task : std::exchange(syncing_, {})) {
+      if (outcome == wire::MirrorOutcome::kDone) to_drop_.push_back(task);
+      if (is_fault_of_disk(*outcome)) try_again_later(task);
+    }
   }
-  if (!sync_ && !unsynced_.empty()) {
+  dropping_.remove_if([this](auto& each) {
+    const std::optional<Outcome> outcome = test(each.second);
+    if (outcome == Outcome::kDone) dropped_.push_back(each.first);
+    if (outcome && is_fault_of_disk(*outcome)) try_again_later(each.first);
+    return outcome.has_value();
+  });
+  start_calls(checkpoint::Task::kForget, to_forget_, forgetting_);
+  start_calls(checkpoint::Task::kDrop, to_drop_, dropping_);
+  if (!sync_ && !unsynced_.empty() && read_clock() >= sync_again_at_) {
     syncing_.swap(unsynced_);
     sync_.emplace(wire::MirrorTask::kSync, queue_);
   }
-  dropping_.remove_if([this](auto& each) {
-    const std::optional<bool> is_dropped = test(each.second);
-    if (is_dropped == true) dropped_.push_back(each.first);
-    return is_dropped.has_value();
-  });
-  if (is_idle()) unschedule();
+  if (is_idle() && unsynced_.empty()) unschedule();
 }
 
-void Drops::await() const {
+void Drops::start_calls(checkpoint::Task what, Tasks& tasks, Calls& calls) const {
+  for (; !tasks.empty() && calls.size() < kMostAtOnce; tasks.pop_back())
+    calls.emplace_back(tasks.back(), request(what, checkpoint_name(queue_, tasks.back()), claim_));
+}
+
+void Drops::try_again_later(protocol::queue::Task task) {
+  unsynced_.push_back(task);
+  sync_again_at_ = read_clock() + timing::kWriteAgainAfter;
+}
+
+void Drops::await() {
+  sync_again_at_ = {};
+  advance();
   port::wait_until([this] { return is_idle(); },
                    [] { return port::Awaited{port::Activity::kCollective}; });
+  unschedule();
 }
 
 }  // namespace tidelock::mpi::queue

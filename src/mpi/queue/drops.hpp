@@ -27,7 +27,8 @@ class Drops final : message::Task {
   Drops(std::string queue, Rank number) : queue_(std::move(queue)), claim_{.for_queue = number} {}
 
   void begin(protocol::queue::Task task);
-  void await() const;
+  // Whatever the disk has refused gets one more try.
+  void await();
   // Those whose drops have succeeded since the last call.
   Tasks take_dropped() { return std::exchange(dropped_, {}); }
 
@@ -35,14 +36,19 @@ class Drops final : message::Task {
   using Calls = std::list<std::pair<protocol::queue::Task, checkpoint::CheckpointCall>>;
 
   void advance() override;
+  void start_calls(checkpoint::Task what, Tasks& tasks, Calls& calls) const;
+  void try_again_later(protocol::queue::Task task);
   bool is_idle() const { return forgetting_.empty() && !sync_ && dropping_.empty(); }
 
   const std::string queue_;
   const wire::CheckpointClaim claim_;  // so that a late drop spares what is saved after the queue's
+  Tasks to_forget_;
   Calls forgetting_;
   Tasks unsynced_;
-  Tasks syncing_;  // their results were safe before `sync_` began
+  Time sync_again_at_{};  // after the disk has failed
+  Tasks syncing_;         // their results were safe before `sync_` began
   std::optional<rma::MirrorCall> sync_;
+  Tasks to_drop_;
   Calls dropping_;
   Tasks dropped_;
 };

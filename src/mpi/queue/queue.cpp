@@ -5,17 +5,32 @@
 
 #include "base/point.hpp"
 #include "mpi/checkpoint/claims.hpp"
+#include "mpi/checkpoint/names.hpp"
 #include "mpi/checkpoint/task_names.hpp"
 #include "mpi/port/account.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/teams.hpp"
+#include "mpi/port/worlds.hpp"
 #include "mpi/state/offers.hpp"
 
 namespace tidelock::mpi::queue {
 namespace {
 
 auto& queues = *new std::map<std::string, Queue, std::less<>>;
+
+[[maybe_unused]] const bool kIsSet = (checkpoint::right_to_name = Queue::right_to) != nullptr;
+
+// Whether this job has opened a queue of that name. In an ensemble that says nothing about a
+// member's own names.
+bool is_open_queue(std::string_view name) {
+  using rma::MirrorCall;
+  const auto finds = [&](MirrorCall::Task task) {
+    return MirrorCall(task, name, wire::MirrorUse::kQueue).await() == MirrorCall::Outcome::kDone;
+  };
+  return !name.empty() && !port::is_in_ensemble() && finds(MirrorCall::Task::kPeek) &&
+         finds(MirrorCall::Task::kFind);
+}
 
 }  // namespace
 
@@ -30,7 +45,6 @@ Queue& Queue::named(const char* name) {
   if (length == 0 || length > kLongest)
     throw Error(MPI_ERR_ARG, "the name of a queue has 1 to {} bytes", kLongest);
   checkpoint::note_queue(name);
-  checkpoint::right_to_name = right_to;
   checkpoint::is_name_of_task = [](std::string_view its) { return owner_of(its) != nullptr; };
   return queues.try_emplace(name, name).first->second;
 }
@@ -53,7 +67,6 @@ bool Queue::use(std::optional<std::int64_t> bytes_if_new,
   } catch (const Dropped&) {
     connection_->host.await_drops();
     std::exchange(connection_, nullptr)->host.close();
-    given_up_.clear();
     return false;
   }
 }
@@ -69,17 +82,36 @@ void Queue::settle_saves(bool are_wanted) const {
   checkpoint::await_results_of_saves(wire::CheckpointName::of(name));
 }
 
-void Queue::note_taken(std::optional<Task> task, GroupPtr by, bool may_have_checkpoint) {
-  has_missed_take_ |= !task;
-  if (task) port::note_between_tasks(name_);
-  has_ended = task == Client::kNone;
-  if (has_ended && held == Client::kLast && port::team_count() > 0) return;  // until its team ends
-  if (held >= 0) given_up_.insert(*held);
-  held = has_ended ? std::nullopt : task;
-  if (held) given_up_.erase(*held);
-  taker = std::move(by);
+bool Queue::is_gone(Rank number) const {
+  if (connection_ && this->number() == number) return false;  // or its next use will tell
+  return checkpoint::last_dropped(name_) >= number;
+}
+
+void Queue::note_taken(const Taken& taken, GroupPtr by) {
+  port::note_between_tasks(name_);
+  const bool has_ended = taken.task == Client::kNone;
+  loop = has_ended ? std::nullopt : std::optional(taken.layout);
+  if (has_ended && held == Client::kLast && taken.queue == held_from && port::team_count() > 0)
+    return;  // until its team ends
+  let_go(std::move(by));
   is_seated = !has_ended;
-  has_checkpoint = may_have_checkpoint;
+  if (has_ended) return;
+  if (std::exchange(held_from, taken.queue) != taken.queue) given_up_.clear();
+  held = taken.task;
+  given_up_.erase(taken.task);
+  has_checkpoint = taken.has_taken_over;
+}
+
+void Queue::note_missed_take(GroupPtr by) {
+  has_missed_take_ = is_seated = true;
+  let_go(std::move(by));
+}
+
+void Queue::let_go(GroupPtr next_taker) {
+  if (held >= 0) given_up_.insert(*held);
+  held.reset();
+  has_checkpoint = false;
+  taker = std::move(next_taker);
 }
 
 void Queue::note_done(Task task, bool is_unseated) {
@@ -94,20 +126,27 @@ Queue* Queue::owner_of(std::string_view name) {
 }
 
 // A task's holder asks nobody, so that its saves never wait for the queue's host. The name's
-// registrar knows whether its queue has been dropped.
-checkpoint::TaskRight Queue::right_to(std::string_view name) {
-  if (owner_of(name) == nullptr) return {};
-  Queue& queue = *owner_of(name);
-  const Task task = protocol::queue::owner_of(name)->task;
-  if (queue.held == task) {
+// registrar knows whether its queue has been dropped. Anybody else's save is announced to the
+// queue, even if none of its ranks has made a call on that.
+checkpoint::TaskRight Queue::right_to(std::string_view name, bool is_save, bool is_first) {
+  const auto owner = protocol::queue::owner_of(name);
+  if (!owner || (owner_of(name) == nullptr && !(is_first && is_open_queue(owner->queue))))
+    return {};
+  Queue& queue = named(std::string(owner->queue).c_str());
+  if (queue.held == owner->task) {
     queue.has_checkpoint = true;
     return {.queue = queue.held_from};
   }
-  bool is_stale = false;
+  if (!is_save) return {};
+  if (queue.has_given_up(owner->task) && checkpoint::last_dropped(queue.name_) < queue.held_from)
+    return {.is_stale = true};
+  checkpoint::TaskRight right;
+  const auto announce = [&](Client& client) {
+    right = {.is_stale = !client.announce_save(owner->task), .queue = queue.number()};
+  };
   std::optional<Error> no_such_task;
-  attempt(no_such_task,
-          [&] { queue.use_existing([&](Client& client) { is_stale = client.is_done(task); }); });
-  return {.is_stale = is_stale || queue.given_up_.contains(task)};
+  attempt(no_such_task, [&] { queue.use_existing(announce); });
+  return right;
 }
 
 // An error here means that this machine is out of the job, which frees the task too.

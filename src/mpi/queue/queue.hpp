@@ -18,12 +18,23 @@ namespace tidelock::mpi::queue {
 using protocol::queue::Client;
 using protocol::queue::Task;
 
+// What a take has given.
+struct Taken {
+  Task task = Client::kNone;
+  bool has_taken_over = false;  // so the task may have a checkpoint
+  Rank queue = 0;               // its number
+  protocol::queue::Layout layout;
+};
+
 class Queue {
  public:
   // Throws MPI_ERR_ARG for a bad name.
   static Queue& named(const char* name);
   // For MPI_Finalize: lets go of undone tasks.
   static void leave_all();
+
+  // See checkpoint::right_to_name.
+  static checkpoint::TaskRight right_to(std::string_view name, bool is_save, bool is_first);
 
   explicit Queue(std::string name) : name_(std::move(name)) {}
 
@@ -37,19 +48,25 @@ class Queue {
 
   // Within such a call: see WindowHost.
   Rank number() const { return connection_->host.number(); }
+  bool is_open() const { return connection_ != nullptr; }
+  // Whether the queue with that number has been dropped, unless it is the one that is open here.
+  bool is_gone(Rank number) const;
 
   // Waits until no save of this rank's can change the checkpoint of the task that it holds.
   void settle_saves(bool are_wanted) const;
-  // None if a take has failed here, and may have succeeded for the other ranks.
-  void note_taken(std::optional<Task> task, GroupPtr by, bool may_have_checkpoint);
+  void note_taken(const Taken& taken, GroupPtr by);
+  // It has failed here, and may have succeeded for the other ranks.
+  void note_missed_take(GroupPtr by);
   void note_done(Task task, bool is_unseated);
+  bool has_given_up(Task task) const { return given_up_.contains(task); }
 
   std::optional<Task> held;  // may be Client::kLast
-  Rank held_from = 0;        // the number() of the queue that handed it out
+  Rank held_from = 0;        // the number() of the queue that last gave it a task
   GroupPtr taker;
   bool is_seated = has_forerunner();  // it may be
   bool has_checkpoint = false;        // the task that it holds may
-  bool has_ended = false;             // its latest take gave Client::kNone
+  // The sizes of that queue, until a take gives Client::kNone.
+  std::optional<protocol::queue::Layout> loop;
 
  private:
   struct Connection {
@@ -60,13 +77,13 @@ class Queue {
   };
 
   static Queue* owner_of(std::string_view name);
-  static checkpoint::TaskRight right_to(std::string_view name);
+  void let_go(GroupPtr next_taker);
 
   const std::string name_;
   std::unique_ptr<Connection> connection_;
   std::uint64_t turns_begun_ = 0;  // by threads, which are served in order
   std::uint64_t turns_ended_ = 0;
-  std::set<Task> given_up_;
+  std::set<Task> given_up_;       // of the queue `held_from`
   bool has_missed_take_ = false;  // so that take's first rank may still be at work
 };
 

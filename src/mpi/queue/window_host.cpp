@@ -43,7 +43,10 @@ MPI_Op operator_of(Operation::Kind kind) {
 
 void back_off(int round, std::int64_t rivals) {
   const Time longest = std::max(kLongestPause, rivals * kPauseForEachRival);
-  const Time end = read_clock() + std::min(longest, kFirstPause * (1 << std::min(round, 20)));
+  sleep_until(read_clock() + std::min(longest, kFirstPause * (1 << std::min(round, 20))));
+}
+
+void sleep_until(Time end) {
   for (Time now = read_clock(); now < end; now = read_clock()) {
     if (port::poll()) continue;
     const port::Absence absence;
@@ -130,17 +133,14 @@ bool WindowHost::try_locked(const std::function<void()>& body) {
   std::optional<Error> error;
   attempt(error, [&] { run_epoch(body); });
   if (!error) return true;
-  // The logic goes on from whatever a lost holder wrote, so its report need only be retired. All
-  // who were waiting hear of it, and most find that done.
+  // The logic goes on from whatever a lost holder wrote, so its report need only be retired.
   if (error->error_class() == MPIX_ERR_LOCK_RECLAIMED) {
     error.reset();
     attempt(error, [&] {
-      int reports = 0;
-      api::Win_reclaim_count(win_, kTarget, &reports);
-      if (reports == 0) return;
       run_epoch([&] {
+        int reports = 0;
         api::Win_reclaim_count(win_, kTarget, &reports);
-        api::Win_repaired(win_, kTarget);
+        if (reports > 0) api::Win_repaired(win_, kTarget);
       });
     });
   }

@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "base/clock.hpp"
 #include "mpi/queue/drops.hpp"
 #include "protocol/queue/host.hpp"
 
@@ -13,8 +14,10 @@ namespace tidelock::mpi::queue {
 // The queue was dropped after this rank had opened it.
 struct Dropped {};
 
-// Sleeps for a time that grows with `round`, and goes on handling input. `rivals` is how many ranks
-// may be polling the same window.
+// Goes on handling input.
+void sleep_until(Time end);
+// The same, for a time that grows with `round`. `rivals` is how many ranks may be polling the same
+// window.
 void back_off(int round, std::int64_t rivals = 1);
 
 // Its calls throw Error or Dropped. If the queue is lost, they end the job.
@@ -27,7 +30,7 @@ class WindowHost final : public protocol::queue::Host {
 
   // Of its window. A later queue of that name has a higher one.
   Rank number() const;
-  void await_drops() const { drops_.await(); }
+  void await_drops() { drops_.await(); }
   // Throws if this rank has heard that the queue is gone. It sends nothing otherwise.
   void check_news();
   void close();
@@ -37,6 +40,7 @@ class WindowHost final : public protocol::queue::Host {
       const std::function<protocol::queue::Epoch(const protocol::queue::Header&)>& plan) override;
   void grow(std::int64_t bytes) override;
   void pause(int round) override { back_off(round); }
+  Time now() override { return read_clock(); }
   protocol::queue::Standing standing(Rank rank) override;
   std::optional<protocol::queue::Word> losses() override;
   void begin_drop(protocol::queue::Task task) override { drops_.begin(task); }

@@ -4,6 +4,7 @@
 
 #include "base/format.hpp"
 #include "base/point.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::protocol::queue {
 namespace {
@@ -56,7 +57,7 @@ std::optional<Task> Client::search(const Taker& taker) {
       const auto ready = std::ranges::find_if(
           findings.free, [&](Task task) { return survey.stamp(task).has_value(); });
       if (ready != findings.free.end() &&
-          claim(taker, *ready, *survey.stamp(*ready), findings.is_seated)) {
+          claim(taker, *ready, *survey.stamp(*ready), findings.lets_go_for(*ready))) {
         const bool is_last = *ready == layout().last();
         for (const Task task : is_last ? survey.to_drop() : survey.overdue_drops_for(taker))
           host_.begin_drop(task);
@@ -71,7 +72,7 @@ std::optional<Task> Client::search(const Taker& taker) {
           round == 0 ? taker.front().seat / taker.size() : scramble(self_.rank + (round << 32)));
     } else if (header_.drawn < header_.tasks()) {
       const std::optional<Task> ticket = draw(true);
-      if (ticket && claim(taker, *ticket, {}, findings.is_seated)) return ticket;
+      if (ticket && claim(taker, *ticket, {}, findings.lets_go_for(*ticket))) return ticket;
     } else if (findings.is_seated) {
       release(taker);  // or two parts of a former taker could each leave its task to the other
     } else {
@@ -97,7 +98,7 @@ std::optional<Task> Client::draw(bool is_surveyed) {
 
 // The seats come first, so that whoever sees the stamp also sees who holds the task. If the claim
 // fails, they keep the task from others until this take has moved them.
-bool Client::claim(const Taker& taker, Task task, Stamp seen, bool is_seated) {
+bool Client::claim(const Taker& taker, Task task, Stamp seen, bool lets_go) {
   Epoch epoch;
   if (const std::int64_t seats = taker.back().seat + 1; seats > header_.seats) {
     const std::int64_t ample = seats <= self_.seats ? self_.seats : seats + seats / 4;
@@ -106,7 +107,7 @@ bool Client::claim(const Taker& taker, Task task, Stamp seen, bool is_seated) {
     host_.grow(layout().seat(wanted));
     epoch.push_back({Kind::kMax, offsetof(Header, seats), {static_cast<Word>(wanted)}});
   }
-  if (is_seated) epoch.push_back(note_release());
+  if (lets_go) epoch.push_back(note_release());
   seat(epoch, taker, task);
   const Stamp mine = Stamp::of_claim(self_.rank, self_.job + ++claims_);
   Stamp found;
@@ -172,6 +173,8 @@ bool Client::record(Task task, Bytes result, const Taker& holders, bool may_have
   const bool is_first = seal(task);
   point("queue_sealed");
   Epoch epoch = forget_drops();
+  Word announced = 0;
+  epoch.push_back(get(layout().to_drop_mask(task), announced));
   if (may_have_checkpoint)
     epoch.push_back({Kind::kOr, layout().to_drop_mask(task), {Masks::bit_of(task)}});
   if (is_first) {
@@ -182,16 +185,27 @@ bool Client::record(Task task, Bytes result, const Taker& holders, bool may_have
   seat(epoch, holders, std::nullopt);
   complete(host_, epoch);
   point("queue_recorded");
-  if (holders.empty()) held_by_others_.insert(task);
-  if (may_have_checkpoint) host_.begin_drop(task);
+  const bool is_announced = (announced & Masks::bit_of(task)) != 0;
+  if (holders.empty() || is_announced) saved_by_others_.insert(task);
+  if (may_have_checkpoint || is_announced) host_.begin_drop(task);
   return is_first;
+}
+
+bool Client::announce_save(Task task) {
+  header_with(task);
+  Word done = 0;
+  Word closed = 0;
+  complete(host_, {{Kind::kOr, layout().to_drop_mask(task), {Masks::bit_of(task)}},
+                   get(layout().done_mask(task), done),
+                   get(offsetof(Header, closed), closed)});
+  return (done & Masks::bit_of(task)) == 0 && !Header::is_dropped_in(closed, self_.job);
 }
 
 // A drop that is never forgotten is made again, at the latest by the taker of the last task.
 Epoch Client::forget_drops() {
   Epoch epoch;
   for (const Task task : host_.take_dropped()) {
-    if (held_by_others_.erase(task) == 0)
+    if (saved_by_others_.erase(task) == 0)
       epoch.push_back({Kind::kAnd, layout().to_drop_mask(task), {~Masks::bit_of(task)}});
   }
   return epoch;
@@ -221,7 +235,8 @@ bool Client::seal(Task task) {
 }
 
 // A report reads all results in order, and one that is done never changes. So those that follow in
-// the same block come in the same round trip.
+// the same block come in the same round trip. They are used only for as long as a drop that begins
+// meanwhile cannot have ended, since a rank may learn of that in ways that pass no engine.
 bool Client::read_result(Task task, MutableBytes result) {
   constexpr std::int64_t kMostReadAhead = 64 * 1024;
   const auto bytes = static_cast<std::size_t>(header_with(task).result_bytes());
@@ -229,13 +244,17 @@ bool Client::read_result(Task task, MutableBytes result) {
   const auto is_known = [&] {
     return task >= read_.first && task < read_.end && (read_.done & Masks::bit_of(task)) != 0;
   };
-  if (!is_known()) {
-    const Task most = task == read_.end ? std::max<Task>(kMostReadAhead / entry, 1) : 1;
+  if (const Time now = host_.now(); !is_known() || now >= read_.until) {
+    const Task most =
+        task == read_.end || is_known() ? std::max<Task>(kMostReadAhead / entry, 1) : 1;
     const Task end =
         std::min({task + most, (task / Masks::kTasks + 1) * Masks::kTasks, header_.tasks()});
     Results read{task, end, 0, std::vector<std::byte>((end - task - 1) * entry + bytes)};
+    Word closed = 0;
     complete(host_, {get(layout().done_mask(task), read.done),
+                     get(offsetof(Header, closed), closed),
                      {.kind = Kind::kGet, .offset = layout().result(task), .out = read.entries}});
+    if (!Header::is_dropped_in(closed, self_.job)) read.until = now + timing::kReadAheadFor;
     read_ = std::move(read);
   }
   if (!is_known()) return false;
@@ -243,7 +262,5 @@ bool Client::read_result(Task task, MutableBytes result) {
               result.begin());
   return true;
 }
-
-bool Client::is_done(Task task) { return read_result(task, {}); }
 
 }  // namespace tidelock::protocol::queue

@@ -50,7 +50,9 @@ class Client {
   bool record(Task task, Bytes result, const Taker& holders, bool may_have_checkpoint);
   // Leaves `result` as it is unless the task is done.
   bool read_result(Task task, MutableBytes result);
-  bool is_done(Task task);
+  // For a rank that is about to save the task's checkpoint without holding it, so that it gets
+  // dropped like a holder's. Returns false if it is too late for that save.
+  bool announce_save(Task task);
 
   // For a rank that will not finish what it holds.
   void release(const Taker& taker);
@@ -70,13 +72,14 @@ class Client {
     Task end = 0;
     Word done = 0;
     std::vector<std::byte> entries;
+    Time until{};
   };
 
   Layout layout() const { return Layout::of(header_); }
   bool has_losses_changed() { return !calm_.losses || calm_.losses != host_.losses(); }
   std::optional<Task> draw(bool is_surveyed);
   std::optional<Task> search(const Taker& taker);
-  bool claim(const Taker& taker, Task task, Stamp seen, bool is_seated);
+  bool claim(const Taker& taker, Task task, Stamp seen, bool lets_go);
   bool seal(Task task);
   Epoch forget_drops();
   void seat(Epoch& epoch, const Taker& taker, std::optional<Task> task) const;
@@ -94,7 +97,7 @@ class Client {
   Task claimed_ = kNone;  // last
   Stamp claim_;
   bool has_taken_over_ = false;
-  std::set<Task> held_by_others_;  // when this rank recorded them, so they may be saved again
+  std::set<Task> saved_by_others_;  // than this rank, which has recorded them, and perhaps again
 };
 
 }  // namespace tidelock::protocol::queue

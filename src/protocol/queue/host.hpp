@@ -68,6 +68,7 @@ class Host {
   virtual void grow(std::int64_t bytes) = 0;
   // Lets another rank get on, for longer in each round.
   virtual void pause(int round) = 0;
+  virtual Time now() = 0;
 
   // A rank is other than live only once it can write no more.
   virtual Standing standing(Rank rank) = 0;

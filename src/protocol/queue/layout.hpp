@@ -49,6 +49,10 @@ struct Header {
     return static_cast<Word>(tasks + 1) << 32 | result_bytes;
   }
 
+  static bool is_dropped_in(Word closed, Word job) {
+    return (closed & ~kLastCounts) == dropped_in(job);
+  }
+
   Task tasks() const { return std::max<Task>(static_cast<Task>(sizes >> 32) - 1, 0); }
   std::int64_t result_bytes() const { return static_cast<std::uint32_t>(sizes); }
 
@@ -114,6 +118,8 @@ struct Layout {
   bool fits(std::int64_t seats) const {
     return tasks <= kMostBytes && result_bytes <= kMostBytes && seat(seats) <= kMostBytes;
   }
+
+  friend bool operator==(const Layout&, const Layout&) = default;
 
   Task tasks = 0;
   std::int64_t result_bytes = 0;

@@ -27,14 +27,14 @@ Header begin(Host& host, const Layout& layout, Word job) {
 // After any first part of this, the header still describes the window, and is not of this job. New
 // tasks lie where the old seats were.
 Epoch handover(const Header& old, const Layout& layout, Word job) {
-  const Word drop = old.closed & ~Header::kLastCounts;
+  const bool is_dropped = Header::is_dropped_in(old.closed, job);
   return {{Operation::Kind::kReplace, Layout::of(old).seat(0), std::vector<Word>(old.seats)},
           set(offsetof(Header, seats), 0),
           set(offsetof(Header, drawn), std::min(old.drawn, old.tasks())),
           set(offsetof(Header, sizes), Header::sizes_of(layout.tasks, layout.result_bytes)),
           set(offsetof(Header, releases), old.drawn > 0 ? 1 : 0),
           set(offsetof(Header, last), 0),
-          set(offsetof(Header, closed), drop == Header::dropped_in(job) ? drop : 0),
+          set(offsetof(Header, closed), is_dropped ? Header::dropped_in(job) : 0),
           set(offsetof(Header, job), job)};
 }
 
@@ -45,6 +45,9 @@ Header read_header(Host& host) {
   complete(host, {get(0, header)});
   if (header.format != 0 && header.format != Header::kFormat)
     throw Refusal("has a format that this release does not know");
+  if (header.seats < 0 || header.seats > Layout::kMostBytes ||
+      !Layout::of(header).fits(header.seats))
+    throw Refusal("is damaged: its header has impossible sizes");
   return header;
 }
 

@@ -130,6 +130,7 @@ Survey::Findings Survey::findings_for(const Taker& taker, Host& host) const {
     const bool is_own = std::ranges::binary_search(taker, number, {}, &Member::seat);
     findings.is_seated |= is_own;
     if (is_done(task)) continue;
+    if (is_own) findings.own.insert(task);
     const Right right =
         is_own ? Right::kOwn
                : right_against(host.standing(seats_[number].rank()), task == layout_.last());

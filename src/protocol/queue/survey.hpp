@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/queue/host.hpp"
 #include "protocol/queue/taker.hpp"
@@ -17,6 +18,10 @@ class Survey {
     std::vector<Task> free;
     std::vector<Rank> holders;  // that live, of the undone tasks
     bool is_seated = false;     // some seat of the taker's is not empty
+    std::set<Task> own;         // the undone tasks in those
+
+    // Whether another task comes free if the taker claims this one.
+    bool lets_go_for(Task task) const { return own.size() > own.count(task); }
   };
 
   // `known` is an earlier header of this job. The stamps are read only of `stamped`.
