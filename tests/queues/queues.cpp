@@ -487,7 +487,7 @@ CASE(reads_across_a_drop) {
   barrier();
   if (me == 1) {
     CHECK_EQ(result_of(0), answer_to(0));
-    printf("has read through engine %d\n", getppid());
+    printf("process %d in group %d has read\n", getpid(), getpgrp());
     await_cue("read");
     std::ofstream(option("cues", "") + "/reading").close();
     CHECK_EQ(result_of(1), -1);

@@ -41,13 +41,14 @@ def test_only_a_loop_over_the_dropped_queue_gets_no_task(mpi):
 def test_results_that_were_read_ahead_end_with_their_queue(mpi, tmp_path):
     job = mpi.start(PROGRAM, "reads_across_a_drop", f"cues={tmp_path}", ranks=2, machines=5)
     (tmp_path / "all").touch()
-    engine = int(job.wait_for(r"^has read through engine (\d+)\n")[1])
-    assert not deliver(signal.SIGSTOP, [engine])
+    reader, group = map(int, job.wait_for(r"^process (\d+) in group (\d+) has read\n").groups())
+    assert not deliver(signal.SIGSTOP, [-group], [reader])
     (tmp_path / "drop").touch()
     job.wait_for("^dropped")
     (tmp_path / "read").touch()
+    assert not deliver(signal.SIGCONT, [reader])
     eventually((tmp_path / "reading").exists)
-    assert not deliver(signal.SIGCONT, [engine])
+    assert not deliver(signal.SIGCONT, [-group])
     assert passed(job.wait()) == [0, 1]
 
 

@@ -22,9 +22,11 @@ void Server::await_repair_by(const Epoch& refused) {
 
 void Server::put_first_if_told(Epoch& waiter) {
   Target& target = *waiter.target;
-  if (target.repair_wait.told.erase(waiter.origin) == 0) return;
+  RepairWait& wait = target.repair_wait;
+  if (wait.told.erase(waiter.origin) == 0) return;
   target.lock.put_first(waiter);
-  target.repair_wait.overtaken_at = waiter.arrived_by;
+  wait.overtaken_at = waiter.arrived_by;
+  if (wait.told.empty()) wait.until = now_;
 }
 
 bool Server::awaits_repair(const Epoch& next) const {
