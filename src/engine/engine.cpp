@@ -127,6 +127,10 @@ class Loop final : public Engine, Machine::Host {
   }
   void seated_again(MachineId id) override { streams_.seated_again(id); }
   void fence(std::uint32_t view) override { streams_.fence(view); }
+  void write_assurance(Time until, bool is_last) override {
+    arena_.page().assurance.until = until;
+    arena_.page().assurance.is_last = is_last;
+  }
   void disown(MachineId machine) override { machine_.crash_confirmed(machine); }
   void note_replaced(MachineId machine) override { machine_.note_replaced(machine); }
   const Key& run_name() const override { return run_name_; }

@@ -65,7 +65,13 @@ bool Machine::is_patient() {
   return ask_membership([](const Membership& membership) { return membership.is_patient(); });
 }
 
-void Machine::beat() { tell_membership(&Membership::tick); }
+void Machine::beat() {
+  tell_membership(&Membership::tick);
+  if (!is_ensemble()) return;
+  const std::lock_guard lock(membership_mutex_);
+  advance_clock();
+  host_.write_assurance(membership_.assured_until(clock_.now()), membership_.is_out());
+}
 
 // A datagram carries the lease clock, because its news too may follow from an abandoned call.
 void Machine::send_datagram(MachineId to, Bytes payload) {

@@ -45,6 +45,8 @@ class Machine : Membership::Host,
     // Something was posted, so settle() is due.
     virtual void errands_waiting() = 0;
     virtual Time read_clock() const = 0;
+    // On the thread that calls beat(), for the ranks of attempts: see wire::Assurance.
+    virtual void write_assurance(Time /*until*/, bool /*is_last*/) {}
     // The world is in the directory. Once this returns, its ranks here must have their queues.
     virtual void prepare_world(WorldId /*world*/) {}
 

@@ -170,6 +170,8 @@ inline constexpr Time kDetourAfter = kStallLimit + 1s;
 // expelled.
 inline constexpr Time kOldEpoch = 3s;
 static_assert(kOldEpoch < kEarlyExpelAfter - kStampLag && kStuckAfter + kSilenceLimit < kBound);
+// Likewise for this long after it has heard from a majority: see cluster::Assurance.
+inline constexpr Time kAssuredFor = kOldEpoch;
 static_assert(kHarmless < kPauseLimit && kPauseLimit < kBound);
 
 // After a silence has held up a lock's queue, a waiter keeps its place for this long unheard.

@@ -64,6 +64,12 @@ struct RankEntry {
   std::uint64_t token;    // of its world
 };
 
+// Only in a job whose attempts are started again elsewhere.
+struct Assurance {
+  std::atomic<Time> until;    // no majority can have expelled this machine before then
+  std::atomic<bool> is_last;  // it has been expelled, or has given up on the others
+};
+
 struct MachinePage {
   std::uint32_t version;
   // The table has a RankEntry for each of the job's ranks. It follows this page until it has to
@@ -92,6 +98,7 @@ struct MachinePage {
   HealthTable health;
   EarlyTerms early;
   LeftRoom left_room;
+  alignas(kCacheLine) Assurance assurance;
 
   // Takes whole pages of the shared heap, for good.
   std::optional<std::uint64_t> take_shared(std::uint64_t bytes) {

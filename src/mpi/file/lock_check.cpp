@@ -17,11 +17,13 @@ namespace {
 template <class Visit>
 void each_lock(const rma::Window& window, Visit visit) {
   const bool all = window.phase == rma::Phase::kLockAll;
-  if (!all && window.phase != rma::Phase::kLocks) return;
+  if ((!all && window.phase != rma::Phase::kLocks) || window.is_hidden) return;
   for (rma::Access* access : window.opened) {
     if (!access->is_open()) continue;
     const bool direct = window.is_direct(access->target);
-    if (window.keeps_writers_out()) {
+    if (all && window.mirror) {  // no intent is shared, so it is a shared lock like any other
+      visit(*access, access->epoch.is_leaving() ? Hold::kUnconfirmed : Hold::kShared);
+    } else if (window.keeps_writers_out()) {
       visit(*access, Hold::kAll);
     } else if (all || access->epoch.is_leaving()) {
       visit(*access, Hold::kUnconfirmed);
@@ -134,7 +136,7 @@ bool ends_job(const ErrhandlerSlot& slot) {
 
 bool has_window() {
   bool found = false;
-  rma::windows.for_each([&](MPI_Win /*handle*/, rma::Window& /*window*/) { found = true; });
+  rma::windows.for_each([&](MPI_Win /*handle*/, rma::Window& window) { found |= !window.is_hidden; });
   return found;
 }
 
@@ -142,7 +144,8 @@ bool tie_to_locks(const std::shared_ptr<rma::LockedWork>& work) {
   rma::forget_ended_work();
   const std::size_t before = rma::locked_work.size();
   rma::windows.for_each([&](MPI_Win /*handle*/, const rma::Window& window) {
-    if (window.keeps_writers_out()) return rma::locked_work.push_back({&window, work});
+    if (window.keeps_writers_out() || (window.mirror && window.phase == rma::Phase::kLockAll))
+      return rma::locked_work.push_back({&window, work});
     if (window.phase != rma::Phase::kLocks) return;
     each_lock(window, [&](const rma::Access& access, Hold /*hold*/) {
       if (!access.epoch.is_leaving()) rma::locked_work.push_back({&access, work});

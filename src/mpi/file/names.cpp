@@ -8,6 +8,7 @@
 #include <list>
 
 #include "base/fd.hpp"
+#include "mpi/file/assurance.hpp"
 #include "mpi/file/guard.hpp"
 #include "mpi/file/lock_check.hpp"
 #include "mpi/file/view.hpp"
@@ -180,6 +181,7 @@ void Deletion::run_for(Comm& comm) const {
 Held Deletion::lock() const { return std::make_shared<NameLock>(path_, patience_); }
 
 void Deletion::remove() const {
+  await_assurance();
   if (meant_ && Identity::of(path_).value_or(*meant_) != *meant_) return;
   if (unlink(path_.c_str()) != 0) throw_errno("delete", path_);
 }

@@ -9,6 +9,8 @@
 #include <cstdio>
 #include <cstring>
 
+#include "mpi/file/assurance.hpp"
+
 namespace tidelock::mpi::file {
 namespace {
 
@@ -81,6 +83,7 @@ auto Storage::insist(const char* action, Call call) const {
 Storage::Storage(std::string path, int flags, int permissions, Patience patience)
     : path_(std::move(path)), patience_(patience), writable_((flags & O_ACCMODE) != O_RDONLY) {
   const auto open_with = [&](int how) { return fd_.open(path_.c_str(), how, permissions); };
+  if ((flags & O_CREAT) != 0) await_assurance();
   // Even to write through a mapping, one must be allowed to read.
   if ((flags & O_ACCMODE) == O_WRONLY) readable_ = open_with((flags & ~O_ACCMODE) | O_RDWR) >= 0;
   if (fd() < 0) insist("open", [&] { return open_with(flags); });
@@ -101,6 +104,7 @@ void Storage::throw_aloud(const Error& error) {
 }
 
 std::int64_t Storage::write_some(std::int64_t offset, Bytes bytes) try {
+  await_assurance();
   const ssize_t written =
       insist("write", [&] { return pwrite(fd_.get(), bytes.data(), bytes.size(), offset); });
   if (written == 0) throw Error(MPI_ERR_IO, "{} takes no more bytes at {}", path_, offset);
@@ -151,11 +155,13 @@ Time Storage::modified() const {
 void Storage::touch() const { futimens(fd(), nullptr); }
 
 void Storage::resize(std::int64_t bytes) {
+  await_assurance();
   insist("resize", [&] { return ftruncate(fd_.get(), bytes); });
 }
 
 void Storage::reserve(std::int64_t bytes) {
   if (bytes == 0) return;
+  await_assurance();
   insist("reserve space for", [&] { return -(errno = posix_fallocate(fd_.get(), 0, bytes)); });
 }
 

@@ -36,6 +36,7 @@ MPI_Win open_mirrored(std::string_view name, std::int64_t size, int unit, const 
   adopt_hints(*window, hints);
   await_grants();
   window->mirror = find_target(task, use, name);
+  window->is_hidden = use == wire::MirrorUse::kQueue;
   window->flavor = MPI_WIN_FLAVOR_ALLOCATE;
   window->unit = unit;
   window->name = name;

@@ -84,6 +84,7 @@ struct Window {
   MPI_Win handle = MPI_WIN_NULL;
   int flavor = 0;
   std::optional<Rank> mirror;  // the one target of a window that the job holds
+  bool is_hidden = false;      // from the program, as a queue's is, so its locks guard no file
   int model = MPI_WIN_UNIFIED;
   port::python::Owner owner;  // null unless mpi4py has made the window
   void* base = nullptr;

@@ -119,6 +119,7 @@ class Gossip {
   void set_path_full(bool is_full) { detector_.set_path_full(is_full); }
   void stop_watching(MachineId machine) { detector_.forget(machine); }
   const Detector& detector() const { return detector_; }
+  const MachineSet& electorate() const { return views_.electorate(); }
   const Overlay& overlay() const { return overlay_; }
   bool is_expelled() const { return roster_.final()[self_]; }  // or has retired
   const health::Account& health() const { return health_; }

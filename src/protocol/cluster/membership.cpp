@@ -1,6 +1,7 @@
 // Joins the gossip to the job's worlds and its termination, and tells the host what comes of them.
 #include "protocol/cluster/membership.hpp"
 
+#include "protocol/cluster/assurance.hpp"
 #include "protocol/cluster/termination.hpp"
 
 namespace tidelock::protocol {
@@ -183,6 +184,7 @@ struct Membership::Parts {
   Chronicle chronicle{directory};
   LaterWorlds later;
   Termination termination;
+  Assurance assurance{self};
 
   std::uint32_t seat_changes = 0;  // that the host has been told of
   bool is_retiring = false;
@@ -302,6 +304,13 @@ bool Membership::has_ended(MachineId machine) const {
 bool Membership::is_out() const { return is_expelled() || parts_->gossip.roster().has_resigned(); }
 
 bool Membership::is_expelled() const { return state(parts_->self) == MachineState::kExpelled; }
+
+Time Membership::assured_until(Now now) {
+  const Gossip& gossip = parts_->gossip;
+  if (is_expelled()) return Time::min();
+  return parts_->assurance.review(gossip.detector(), gossip.electorate(), gossip.roster().crashed(),
+                                  now);
+}
 
 std::vector<MachineOffer> Membership::offers() const { return parts_->later.offers(); }
 

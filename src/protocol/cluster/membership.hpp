@@ -11,6 +11,7 @@
 #include "protocol/attempt.hpp"
 #include "protocol/health/machine_health.hpp"
 #include "protocol/mirror/placement.hpp"
+#include "protocol/now.hpp"
 #include "wire/control.hpp"
 #include "wire/revocation.hpp"
 
@@ -218,6 +219,8 @@ class Membership {
   // This machine has been expelled, or has resigned.
   bool is_out() const;
   bool is_expelled() const;
+  // For every tick: see cluster::Assurance.
+  Time assured_until(Now now);
   std::optional<AttemptState> attempt_state(WorldId world) const;
   // By machine. The second gives them only if this is the lowest live one of a majority.
   std::vector<MachineOffer> offers() const;
