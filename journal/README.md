@@ -23,6 +23,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [remembering-strips](remembering-strips.md) | Predicting a strip from its own past, and why the meetings of offers stay |
 | [late-unlocks](late-unlocks.md) | Answers that ride on later strips, with few ranks to a core |
 | [short-steps](short-steps.md) | When a worker runs on a core that several computing ranks share |
+| [one-repair-a-death](one-repair-a-death.md) | Why a lock's queue waits for the first rank that is told of a report |
 | [patient-jobs](patient-jobs.md) | Why an unchanged program waits out a silence |
 | [04-ranges](04-ranges.md) | Exact ranges, paid for only at a reclaim |
 | [range-tiles](range-tiles.md) | Ranges in batches, and long jobs in slices |
@@ -98,6 +99,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checkpoints](checkpoints.md) | Who decides, where the copies are, and how changes are found |
 | [checkpoints-in-a-changing-job](checkpoints-in-a-changing-job.md) | Stores by slot, failure domains, drains, saves in the background, and saves that every list forgot |
 | [who-may-save](who-may-save.md) | Two teams under one name, and the holders of a dropped queue's tasks |
+| [queue-identity](queue-identity.md) | Keeping a dropped queue's takers, saves and results out of the next |
+| [assurance](assurance.md) | Keeping a replaced attempt from changing files |
 | [state](state.md) | Saving arrays in place: labels, which offers meet, the interval, turns, and the end by `SIGTERM` |
 | [last-saves](last-saves.md) | Several saves of a name, members' saves on disk, and `SIGTERM` where each host has its own launcher |
 | [short-of-memory](short-of-memory.md) | Saving where a machine cannot hold a second set of copies |

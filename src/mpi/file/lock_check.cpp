@@ -136,7 +136,8 @@ bool ends_job(const ErrhandlerSlot& slot) {
 
 bool has_window() {
   bool found = false;
-  rma::windows.for_each([&](MPI_Win /*handle*/, rma::Window& window) { found |= !window.is_hidden; });
+  rma::windows.for_each(
+      [&](MPI_Win /*handle*/, rma::Window& window) { found |= !window.is_hidden; });
   return found;
 }
 
