@@ -490,8 +490,14 @@ CASE(reads_across_a_drop) {
     printf("process %d in group %d has read\n", getpid(), getpgrp());
     await_cue("read");
     std::ofstream(option("cues", "") + "/reading").close();
-    CHECK_EQ(result_of(1), -1);
-  } else {
+    long result = -1;
+    int is_done = 0;
+    // The cue passes no engine, so this one may know of the drop and not yet of the new queue.
+    const int code = MPIX_Queue_result(kName, 1, &result, &is_done);
+    if (code != MPI_SUCCESS) CHECK_CLASS(code, MPI_ERR_ARG);
+    CHECK_EQ(result, -1);
+    CHECK_EQ(is_done, 0);
+  } else if (me == 0) {
     await_cue("drop");
     CHECK_MPI(MPIX_Checkpoint_drop(kName));
     CHECK_EQ(take(MPI_COMM_SELF), 0);

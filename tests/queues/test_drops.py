@@ -39,7 +39,7 @@ def test_only_a_loop_over_the_dropped_queue_gets_no_task(mpi):
 
 
 def test_results_that_were_read_ahead_end_with_their_queue(mpi, tmp_path):
-    job = mpi.start(PROGRAM, "reads_across_a_drop", f"cues={tmp_path}", ranks=2, machines=5)
+    job = mpi.start(PROGRAM, "reads_across_a_drop", f"cues={tmp_path}", ranks=5, machines=5)
     (tmp_path / "all").touch()
     reader, group = map(int, job.wait_for(r"^process (\d+) in group (\d+) has read\n").groups())
     assert not deliver(signal.SIGSTOP, [-group], [reader])
@@ -49,7 +49,7 @@ def test_results_that_were_read_ahead_end_with_their_queue(mpi, tmp_path):
     assert not deliver(signal.SIGCONT, [reader])
     eventually((tmp_path / "reading").exists)
     assert not deliver(signal.SIGCONT, [-group])
-    assert passed(job.wait()) == [0, 1]
+    assert passed(job.wait()) == [0, 1, 2, 3, 4]
 
 
 def start_late_drop(mpi, cues, *words):
