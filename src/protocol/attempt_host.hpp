@@ -8,6 +8,9 @@ namespace tidelock::protocol {
 // With which a machine leaves an ensemble whose members remain to be run.
 inline constexpr int kUnfinishedStatus = 75;
 inline constexpr int kUnrunnableStatus = 126;
+// Ends the reason of a job that fails because of a queue. Another job would do no better.
+inline constexpr std::string_view kUnreadableQueue =
+    "cannot be read from the checkpoint folder; `tidelock checkpoints` says why";
 
 // A team has only the second.
 enum class AttemptStep : std::uint8_t {

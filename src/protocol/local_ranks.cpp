@@ -284,7 +284,7 @@ void Machine::follow_last_writes() {
   for (const Peer& peer : peers_) any_cut_off |= peer.state == MachineState::kCutOff;
   if (!disk.is_done() && !is_final(state(self_)) && !any_cut_off) return;
   std::int32_t& code = first.progress.exit_code;
-  if (disk.gave_up && code == 0) code = LocalProgress::kSaveUnwritten;
+  if (disk.lacks_a_save() && code == 0) code = LocalProgress::kSaveUnwritten;
   // Behind the news of any save that was given up.
   post([this, &first] {
     first.awaits_writes = false;

@@ -506,7 +506,7 @@ class Machine : Membership::Host,
 
   DataPath data_;
   CheckpointStores stores_{data_, host_, *this};
-  MirroredWindows mirrors_{data_, *this, host_.disk()};
+  MirroredWindows mirrors_{data_, *this, stores_, host_.disk()};
   Turn turn_;
   std::mutex membership_mutex_;  // also for advancing the clock
   Membership membership_;

@@ -107,6 +107,7 @@ struct MirrorSnapshot {
   std::vector<MachineId> machines;  // that hold it, the host first
   TargetSnapshot lock;              // empty unless it has waiters or open reports
   bool is_unwritten = false;        // to the checkpoint folder
+  Time unwritten_for{};             // the age of the oldest change that the folder lacks
   // Of a queue.
   std::int64_t tasks = 0;
   std::int64_t done = 0;

@@ -8,12 +8,8 @@
 namespace tidelock::protocol {
 
 void Machine::follow_queue(const mirror::Placement& placement) {
-  if (placement.fate ==
-      mirror::Placement::Fate::kUnreadable) {  // so another job would do no better
-    return abort_job({1, formatted("queue '{}' cannot be read from the checkpoint folder; "
-                                   "`tidelock checkpoints` says why",
-                                   placement.name)});
-  }
+  if (placement.fate == mirror::Placement::Fate::kUnreadable)
+    return abort_job({1, formatted("queue '{}' {}", placement.name, kUnreadableQueue)});
   if (placement.fate == mirror::Placement::Fate::kLost) {
     const bool has_folder = host_.disk() != nullptr;
     return abort_job(

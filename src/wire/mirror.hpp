@@ -14,10 +14,10 @@ constexpr bool is_mirror(Rank target) { return target >= kFirstMirror; }
 
 enum class MirrorTask : std::uint32_t {
   kOpen,
-  kFind,   // opens it, unless it would have to be made as zeros
-  kAwait,  // opens it once another rank has made it
-  kPeek,   // says whether this job has it, and the number of its latest window, if any
-  kLookOnDisk,
+  kFind,       // opens it, unless it would have to be made as zeros
+  kAwait,      // opens it once another rank has made it
+  kPeek,       // says whether this job has it, and the number of its latest window, if any
+  kLookUp,     // says whether this job or its folder has it
   kListTasks,  // of a queue, whose checkpoints are in the folder. It opens nothing
   kDrop,
   kSync,  // this one goes to the window's own number

@@ -251,14 +251,15 @@ void Ensemble::finish(Json& outcome, bool was_concluded) {
       was_concluded || (outcome.value("reason", "").empty() && !outcome.at("retired"));
   // It can come before the results that it rests on.
   const bool is_behind = is_leaders && agreed <= 1 && scheduler_->tally().left() > 0;
-  const bool holds = is_behind || outcome.value("reason", "") == kUnwrittenReason ||
-                     agreed == protocol::kUnrunnableStatus ||
-                     agreed == scheduler_->tally().status();
+  const std::string reason = outcome.value("reason", "");
+  const bool holds =
+      is_behind || reason == kUnwrittenReason || reason.ends_with(protocol::kUnreadableQueue) ||
+      agreed == protocol::kUnrunnableStatus || agreed == scheduler_->tally().status();
   const int status = counts && holds ? agreed : kUnfinishedStatus;
   outcome["ensemble_status"] = status;
   if (!counts) return;
   // A result that the leader could not record does not count.
-  const bool is_unrecorded = outcome.value("reason", "").starts_with(files_->path_of("") + "/");
+  const bool is_unrecorded = reason.starts_with(files_->path_of("") + "/");
   if (!is_behind && !is_unrecorded && recorder_->trouble().empty())
     outcome["summary"] = describe_end(scheduler_->history());
   const bool is_first = outcome.at("first_live");

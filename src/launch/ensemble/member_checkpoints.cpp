@@ -38,7 +38,7 @@ Json Ensemble::write_last_saves() {
   disk_->closing = true;
   return {{"is_writing",
            scheduler_->tally().running > 0 || !disk_->is_done() || disk_->members->has_stale()},
-          {"gave_up", disk_->gave_up.load()}};
+          {"gave_up", disk_->lacks_a_save()}};
 }
 
 // Whatever is unwritten is known to two machines, so one that cannot be asked is left out.

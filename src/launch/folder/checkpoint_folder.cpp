@@ -8,7 +8,6 @@
 #include "launch/system/patience.hpp"
 #include "launch/watch/words.hpp"
 #include "protocol/disk/catalog_writer.hpp"
-#include "protocol/disk/image_names.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -32,7 +31,7 @@ void tell_of_going_back(const Say& say, const disk::Catalog& catalog, std::uint3
 
 void open_folder(const Say& say, const KeptSaves& saves, engine::Folder& folder,
                  std::uint32_t job) {
-  if (open_catalog(say, saves, folder, job) == 0 && disk::list_images(folder).empty())
+  if (open_catalog(say, saves, folder, job) == 0)
     say(folder.path_of("") + " is new or empty, so there is no checkpoint to restore");
 }
 
@@ -53,7 +52,16 @@ std::optional<std::size_t> open_catalog(const Say& say, const KeptSaves& saves,
   }
   if (saves.restore_before >= 0)
     tell_of_going_back(say, *writer.catalog(), job, saves.restore_before);
-  return writer.catalog()->entries.size();
+  const auto& images = writer.catalog()->images;
+  const std::size_t names =
+      writer.catalog()->entries.size() +
+      std::ranges::count_if(images, [](const auto& each) { return !each.second.is_drop(); });
+  try {
+    if (!images.empty() && !writer.catalog()->lists_images) writer.commit({});
+  } catch (const FileError&) {
+    // They can still be read, and the next catalog will list them.
+  }
+  return names;
 }
 
 void keep_saves(protocol::checkpoint::Disk& disk, const KeptSaves& saves) {
@@ -78,13 +86,14 @@ protocol::checkpoint::Disk& CheckpointFolder::start_disk() {
       if (leads->exchange(false)) claim.show_life();
     }
   }).detach();
-  return *(disk_ = disk);
+  return *disk;
 }
 
-bool CheckpointFolder::has_lost_saves() const {
-  return is_true_within(kLastLook, [&own = claim_.folder(), &disk = *disk_] {
+bool has_lost_saves(protocol::checkpoint::Disk& disk) {
+  return is_true_within(kLastLook, [&disk] {
     const std::lock_guard lock(disk.catalog_mutex);
-    if (disk.catalogued.by_name.empty()) return false;
+    if (disk.catalogued.empty()) return false;
+    const auto& own = dynamic_cast<const engine::Folder&>(disk.files);
     engine::Folder found(own.path_of(""));
     // A program may delete its checkpoints when it is done.
     if (found.inode() == own.inode() && read_contents(found).is_new()) return false;

@@ -10,6 +10,8 @@ namespace tidelock::launch {
 std::optional<std::size_t> open_catalog(const Say& say, const KeptSaves& saves,
                                         engine::Folder& folder, std::uint32_t job);
 void keep_saves(protocol::checkpoint::Disk& disk, const KeptSaves& saves);
+// At the job's end: whether the folder's path leads to one that lacks a save which was written.
+bool has_lost_saves(protocol::checkpoint::Disk& disk);
 
 class CheckpointFolder {
  public:
@@ -20,8 +22,6 @@ class CheckpointFolder {
   protocol::checkpoint::Disk& start_disk();
   // For the first live machine of a majority, at each tick.
   void show_life() { *leads_ = true; }
-  // At the job's end: whether its path leads to a folder that lacks a save which was written.
-  bool has_lost_saves() const;
   FolderClaim& claim() { return claim_; }
   void release() { claim_.release(); }
 
@@ -30,7 +30,6 @@ class CheckpointFolder {
   const std::size_t slots_;
   const KeptSaves saves_;
   FolderClaim& claim_;  // lasts as long as the process, since a thread may be stuck in it
-  protocol::checkpoint::Disk* disk_ = nullptr;
   std::shared_ptr<std::atomic<bool>> leads_ = std::make_shared<std::atomic<bool>>();
 };
 

@@ -21,7 +21,9 @@ void JobResult::add(const std::string& host, const Json& outcome) {
 }
 
 void JobResult::note_flaw(const Json& flaw) {
-  if (!flaw_) flaw_ = Json{{"status", flaw.at("status")}, {"reason", flaw.at("reason")}};
+  if (flaw_) return;
+  flaw_ = Json{{"status", flaw.at("status")}, {"reason", flaw.at("reason")}};
+  if (flaw.contains("ensemble_status")) (*flaw_)["ensemble_status"] = flaw.at("ensemble_status");
 }
 
 void JobResult::doubt_output(const std::string& why) {

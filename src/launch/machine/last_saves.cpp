@@ -58,7 +58,6 @@ void LastSaves::tick(Time now) {
 void LastSaves::leave_alone() {
   has_begun_ = false;
   unwritten_.clear();
-  unwritten_windows_.clear();
   engine_.note_saving_to_stop(false);
   ranks_.stop_sparing();
 }
@@ -71,16 +70,10 @@ void LastSaves::look() {
   }
   if (has_begun_ && engine_.is_job_running()) {
     unwritten_.clear();
-    for (const auto& debt : saves_owed(engine_)) unwritten_[std::string(debt.name.text())] = -1;
+    for (const auto& debt : saves_owed(engine_)) unwritten_.emplace(debt.name.text());
     // An ensemble ends once its attempts have, and their results are recorded.
     is_saved_ = unwritten_.empty() && disk_.is_done() && ranks_.are_all_spared() &&
                 !verdict_.is_null() && !plan_.is_ensemble();
-    protocol::Snapshot snapshot = disk_.is_done() ? protocol::Snapshot{} : engine_.snapshot();
-    for (const protocol::CheckpointSnapshot& each : snapshot.checkpoints) {
-      if (each.on_disk != protocol::OnDisk::kYes) unwritten_[each.name] = each.step;
-    }
-    std::erase_if(snapshot.mirrors, [](const auto& each) { return !each.is_unwritten; });
-    unwritten_windows_ = std::move(snapshot.mirrors);
   }
   const Json news{
       {"has_savers", has_savers_},
@@ -121,13 +114,13 @@ void LastSaves::lead() {
 // A host that leaves alone knows nothing of what the others will yet write.
 void LastSaves::name_unwritten() const {
   if (verdict_.is_null()) return;
-  for (const auto& [name, step] : unwritten_) {
-    if (step < 0 || disk_.unwritten > 0)
-      events_.checkpoint_event({.name = name, .step = step, .left_unwritten = true});
+  std::set<std::string> unsaved = unwritten_;
+  for (const protocol::CheckpointEvent& event : disk_.unwritten.events()) {
+    if (!event.holders) unsaved.erase(event.name);
+    events_.checkpoint_event(event);
   }
-  if (disk_.awaited == 0) return;
-  for (const protocol::MirrorSnapshot& each : unwritten_windows_)
-    events_.checkpoint_event({.name = each.name, .left_unwritten = true, .holders = each.machines});
+  for (const std::string& name : unsaved)
+    events_.checkpoint_event({.name = name, .step = -1, .left_unwritten = true});
 }
 
 }  // namespace tidelock::launch

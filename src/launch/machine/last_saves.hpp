@@ -62,8 +62,7 @@ class LastSaves {
   bool has_savers_ = false;
   bool is_saved_ = false;
   Time next_look_{};
-  std::map<std::string, std::int64_t> unwritten_;  // steps, or -1, by name
-  std::vector<protocol::MirrorSnapshot> unwritten_windows_;
+  std::set<std::string> unwritten_;  // whose last saves are still owed
 };
 
 }  // namespace tidelock::launch

@@ -251,19 +251,19 @@ class MachineSupervisor final : public engine::Supervisor {
       outcome["status"] = protocol::kUnfinishedStatus;
     const bool has_written_all = ensemble_ != nullptr && verdict.all_ended;
     if (last_saves_ && !has_written_all) last_saves_->name_unwritten();
-    if (disk_ != nullptr && disk_->unwritten > 0 && outcome.at("majority")) {
-      events_.checkpoint_event(
-          {.trouble = "the job ended before the last save of a checkpoint was known to be in " +
-                      given_path(plan_)});
-    }
+    if (disk_ != nullptr && outcome.at("majority")) tell_of_unwritten();
     if (teams_) outcome["was_told_to_end"] = teams_->is_closing();
     if (ensemble_ != nullptr) ensemble_->finish(outcome, verdict.all_ended);
     send_events();
-    if (folder_ && verdict.status == 0 && !outcome.at("expelled") && folder_->has_lost_saves()) {
-      outcome["flaw"] = {{"status", 1},
-                         {"reason", plan_.checkpoint_dir +
-                                        " no longer has the last save of a checkpoint; the folder "
-                                        "was replaced or changed after that was written"}};
+    if (disk_ != nullptr && verdict.status == 0 && !outcome.at("expelled") &&
+        has_lost_saves(*disk_)) {
+      outcome["flaw"] = {
+          {"status", 1},
+          {"ensemble_status", 1},
+          {"reason",
+           given_path(plan_) +
+               " no longer has the last save of a checkpoint, mirrored window or queue; the folder "
+               "was replaced or changed after that was written"}};
     }
     if (folder_ && outcome.at("majority") && outcome.at("first_live")) folder_->release();
     desk_->tell_waiters({{"outcome", outcome}});
@@ -271,6 +271,18 @@ class MachineSupervisor final : public engine::Supervisor {
                                 {"had_sigterm", is_pending(SIGTERM)}});
     tell_last("outcome", std::move(outcome));
     ranks_.terminate();
+  }
+
+  void tell_of_unwritten() {
+    const auto names = disk_->unwritten.list();
+    for (const bool is_mirror : {false, true}) {
+      const auto is_such = [&](const auto& each) { return each.is_mirror == is_mirror; };
+      if (std::ranges::none_of(names, is_such)) continue;
+      const std::string what =
+          is_mirror ? "write to a mirrored window or queue" : "save of a checkpoint";
+      events_.checkpoint_event({.trouble = "the job ended before the last " + what +
+                                           " was known to be in " + given_path(plan_)});
+    }
   }
 
   void tell_last(std::string_view type, Json message) {

@@ -43,21 +43,23 @@ std::optional<disk::Entry> verify_kept(disk::Files& files, const disk::Name& nam
   return entry;
 }
 
-Json inspect_windows(disk::Files& files, std::set<std::string>& damage) {
+Json inspect_windows(disk::Files& files, const disk::Catalog& catalog,
+                     std::set<std::string>& damage) {
   Json windows = Json::array();
-  for (const auto& [name, id] : list_images(files)) {
-    Json window{{"name", name}, {"is_queue", id.use == wire::MirrorUse::kQueue},
+  for (const auto& [name, listed] : catalog.images) {
+    Json window{{"name", name}, {"is_queue", listed.id.use == wire::MirrorUse::kQueue},
                 {"bytes", 0},   {"reports", 0},
                 {"written", 0}, {"whole", false}};
     try {
       const std::vector<std::byte> file = protocol::mirror::Folder{files}.read(name);
+      if (file.empty()) continue;
       const auto image = protocol::mirror::Image::decode(file, "");
       window.update({{"bytes", image.size},
                      {"reports", image.reports.size()},
                      {"written", image.written_at},
                      {"whole", true}});
     } catch (const disk::FileError& error) {
-      if (!list_images(files).contains(name)) continue;
+      if (error.code() == disk::FileError::kReplaced) continue;  // a running job has dropped it
       damage.insert(error.what());
     }
     windows.push_back(window);
@@ -79,7 +81,8 @@ Json inspect(disk::Files& files) {
     damage.insert(files.path_of(name) +
                   " is a damaged copy that a job has replaced; it may be deleted");
   }
-  for (const auto& [name, saves] : contents.catalog.value_or(disk::Catalog{}).entries) {
+  const disk::Catalog catalog = contents.catalog.value_or(disk::Catalog{});
+  for (const auto& [name, saves] : catalog.entries) {
     for (const disk::Entry& listed : saves) {
       Strings errors;
       const auto entry = verify_kept(files, name, listed, &listed == saves.data(), errors);
@@ -89,7 +92,7 @@ Json inspect(disk::Files& files) {
     }
   }
   Json found{{"checkpoints", checkpoints}};
-  if (const Json windows = inspect_windows(files, damage); !windows.empty())
+  if (const Json windows = inspect_windows(files, catalog, damage); !windows.empty())
     found["windows"] = windows;
   found["damage"] = damage;
   return found;

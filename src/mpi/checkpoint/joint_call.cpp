@@ -93,6 +93,7 @@ void JointCall::run(const char* name) {
     wish.is_window = comm_.rank() == 0 && is_window(request.name);
     wish.is_of_all_members = is_of_all_members(request.name);
     if (is_save) port::flush_output();
+    if (!wish.is_of_all_members) note_use(request.name);
     prepare();
     wish.is_needless = is_needless;
     await_results_of_saves(request.name);

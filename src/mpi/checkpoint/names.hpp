@@ -16,7 +16,11 @@ std::uint64_t last_dropped_owner(const Name& name);
 // it also closes it, and returns its window's number. The layer of queues sets it.
 inline Rank (*clear_queue)(const std::string& name) = nullptr;
 
-// These two act on whatever has the name.
+// This rank saves or restores a checkpoint of that name.
+void note_use(const Name& name);
+
+// These two act on whatever has the name. A member of an ensemble can have a checkpoint with the
+// name of the ensemble's window. It then syncs both, and drops only its own.
 void drop(const Name& name);
 void sync(const Name& name);
 

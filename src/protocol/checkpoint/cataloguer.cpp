@@ -1,5 +1,7 @@
 #include "protocol/checkpoint/cataloguer.hpp"
 
+#include <cerrno>
+
 #include "protocol/checkpoint/disk.hpp"
 #include "protocol/checkpoint/member_saves.hpp"
 #include "protocol/disk/catalog_writer.hpp"
@@ -26,6 +28,7 @@ struct Cataloguer::Batch {
   }
 
   std::vector<Item> items;
+  std::vector<ImageItem> images;
   std::set<PackId> spent;       // no later batch will list these
   std::set<MachineId> failed;   // nor any pack of these
   std::set<PackId> assembling;  // but for these
@@ -52,8 +55,8 @@ struct Cataloguer::Books {
 
   // Most ensembles save nothing, and need hear of no trouble with this folder.
   bool is_unused(const Batch& batch) const {
-    return shared.members != nullptr && batch.items.empty() && writer.catalog() == nullptr &&
-           !shows_packs(files);
+    return shared.members != nullptr && batch.items.empty() && batch.images.empty() &&
+           writer.catalog() == nullptr && !shows_packs(files);
   }
 
   // Returns false if that has failed.
@@ -80,10 +83,28 @@ struct Cataloguer::Books {
       item.entry = listed(item.name);
       if (is_check) check(packs, item, batch);
     }
+    for (ImageItem& item : batch.images) conclude(item, outcome, batch);
     if (batch.lacks_pack && catalog != nullptr) add_damaged(*catalog, packs, batch);
     batch.right = writer.right();
     batch.has_catalog = catalog != nullptr;
     batch.warnings = writer.take_warnings();
+  }
+
+  void conclude(ImageItem& item, Outcome outcome, Batch& batch) {
+    const disk::ImageId& id = item.image.id;
+    if (item.request.verb == ImageRequest::Verb::kAdd) spent_images.insert(id);
+    if (item.outcome == Outcome::kDone) item.outcome = outcome;
+    if (writer.catalog() == nullptr) return;
+    const disk::ListedImage* image = writer.catalog()->find_image(id.name);
+    item.is_dropped = image != nullptr && image->id >= disk::ImageId::drop(id.name, job, id.window);
+    if (item.outcome != Outcome::kDone || item.request.verb != ImageRequest::Verb::kCheck ||
+        item.is_dropped)
+      return;
+    item.outcome = batch.attempt([&] {
+      if (image == nullptr || image->is_drop() || (id.serial != 0 && image->id < id))
+        throw disk::FileError(files.path_of(id.file()), ENOENT);
+      disk::PackCheck(files).require(*image);
+    });
   }
 
   std::optional<disk::Entry> listed(const Name& name) const {
@@ -93,7 +114,7 @@ struct Cataloguer::Books {
     return entry == nullptr ? std::nullopt : std::optional(*entry);
   }
 
-  // A save whose pack goes meanwhile is taken back. The last one's packs have not been swept yet.
+  // A save whose file goes meanwhile is taken back. The last one's files have not been swept yet.
   void commit(Batch& batch) {
     writer.open();
     std::vector<Item*> changing;
@@ -107,18 +128,38 @@ struct Cataloguer::Books {
       check(before, item, batch);
       if (item.outcome == Outcome::kDone) changing.push_back(&item);
     }
+    check_images(before, batch);
     const disk::Catalog last = writer.catalog() != nullptr ? *writer.catalog() : disk::Catalog{};
     const auto commit_changes = [&] {
       std::vector<CatalogWriter::Change> changes;
       changes.reserve(changing.size());
       for (const Item* item : changing) changes.push_back({item->name, item->entry});
-      writer.commit_to(last, changes);
+      disk::Catalog next = last;
+      for (const ImageItem& item : batch.images) {
+        if (item.outcome == Outcome::kDone && item.request.verb >= ImageRequest::Verb::kAdd)
+          next.add(item.image);
+      }
+      writer.commit_to(std::move(next), changes);
     };
     commit_changes();
     disk::PackCheck after(files);
     for (Item* item : changing) check(after, *item, batch);
     const auto is_gone = [](const Item* item) { return item->outcome != Outcome::kDone; };
-    if (std::erase_if(changing, is_gone) > 0) commit_changes();
+    if (std::erase_if(changing, is_gone) + check_images(after, batch) > 0) commit_changes();
+  }
+
+  // Returns how many more of the new ones are gone.
+  std::size_t check_images(disk::PackCheck& check, Batch& batch) const {
+    std::size_t gone = 0;
+    for (ImageItem& item : batch.images) {
+      if (item.request.verb != ImageRequest::Verb::kAdd || item.outcome != Outcome::kDone) continue;
+      const disk::ListedImage* last =
+          writer.catalog() != nullptr ? writer.catalog()->find_image(item.image.id.name) : nullptr;
+      if (last != nullptr && last->id > item.image.id) continue;  // so it may have been swept
+      item.outcome = batch.attempt([&] { check.require(item.image); });
+      gone += item.outcome != Outcome::kDone ? 1 : 0;
+    }
+    return gone;
   }
 
   static void check(disk::PackCheck& packs, Item& item, Batch& batch) {
@@ -145,6 +186,7 @@ struct Cataloguer::Books {
              (batch.failed.contains(pack.source - 1) && !batch.assembling.contains(pack));
     };
     batch.attempt([&] { writer.sweep(is_spent); });
+    if (!batch.images.empty()) batch.attempt([&] { writer.sweep_images(spent_images); });
   }
 
   Disk& shared;
@@ -152,6 +194,7 @@ struct Cataloguer::Books {
   std::uint32_t job;
   CatalogWriter writer;
   std::set<PackId> spent;
+  std::set<disk::ImageId> spent_images;
   std::atomic<bool> has_resigned = false;
 };
 
@@ -176,6 +219,16 @@ bool Cataloguer::supersedes(const Name& name, Serial serial) {
 void Cataloguer::receive(const Name& name, const Request& request) {
   if (!supersedes(name, request.serial)) return;
   waiting_.push_back({name, request});
+  start_batch();
+}
+
+void Cataloguer::receive(StoreId from, const Name& name, const ImageRequest& request) {
+  if (name.text().empty() || request.use >= wire::MirrorUse::kAny) return;
+  disk::ImageId id{std::string(name.text()), post_.disk->job, request.window, request.serial,
+                   request.use};
+  if (request.verb == ImageRequest::Verb::kDrop)
+    id = disk::ImageId::drop(id.name, id.job, id.window);
+  waiting_images_.push_back({from, name, request, {id, request.bytes}});
   start_batch();
 }
 
@@ -209,8 +262,9 @@ void Cataloguer::receive(const Name& name, const Part& part) {
 void Cataloguer::start_batch() {
   is_batch_due_ = busy_;
   if (post_.failed(post_.self) || std::exchange(busy_, true)) return;
-  const auto batch = std::make_shared<Batch>(
-      Batch{.items = std::exchange(waiting_, {}), .failed = post_.layout.failed_machines()});
+  const auto batch = std::make_shared<Batch>(Batch{.items = std::exchange(waiting_, {}),
+                                                   .images = std::exchange(waiting_images_, {}),
+                                                   .failed = post_.layout.failed_machines()});
   for (const auto& [name, assembly] : assembling_) {
     for (const auto& segment : assembly.item.entry->segments)
       batch->assembling.insert(segment.pack);
@@ -278,6 +332,11 @@ void Cataloguer::finish(const Batch& batch) {
     post_.host.checkpoint_event({.trouble = batch.trouble});
   }
   for (const Item& item : batch.items) reply(item, batch.has_catalog);
+  for (const ImageItem& item : batch.images) {
+    if (post_.failed(item.from)) continue;
+    post_.send(item.from, item.name,
+               ImageReply{item.request.number, item.outcome, item.is_dropped});
+  }
   busy_ = false;
   if (is_batch_due_) start_batch();
 }

@@ -1,6 +1,7 @@
 // The one store of a job that changes the catalog of its checkpoint folder. It puts saves together
 // from the parts that machines have written, and serves all the requests that are waiting with one
-// commit. A successor inherits only the folder, since registrars repeat what is unanswered.
+// commit, those for mirrored windows too. A successor inherits only the folder, since registrars
+// and windows repeat what is unanswered.
 #pragma once
 
 #include "protocol/checkpoint/post.hpp"
@@ -14,6 +15,7 @@ class Cataloguer {
 
   void receive(const Name& name, const Request& request);
   void receive(const Name& name, const Part& part);
+  void receive(StoreId from, const Name& name, const ImageRequest& request);
   bool wants_tick() const;
   void tick();
   // Its machine has been set aside. What the disk has begun, the successor fences.
@@ -26,6 +28,15 @@ class Cataloguer {
     Request request;
     std::optional<disk::Entry> entry;
     Outcome outcome = Outcome::kDone;
+  };
+
+  struct ImageItem {
+    StoreId from;
+    Name name;
+    ImageRequest request;
+    disk::ListedImage image;  // that it speaks of
+    Outcome outcome = Outcome::kDone;
+    bool is_dropped = false;
   };
 
   struct Assembly {
@@ -49,6 +60,7 @@ class Cataloguer {
   std::map<Name, Assembly> assembling_;
   std::map<disk::PackId, std::uint64_t> unheard_parts_;
   std::vector<Item> waiting_;
+  std::vector<ImageItem> waiting_images_;
   bool busy_ = false;
   bool is_batch_due_ = false;         // after the one that it is busy with
   std::string trouble_;               // that was told last

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "protocol/checkpoint/image.hpp"
+#include "protocol/checkpoint/unwritten.hpp"
 #include "protocol/disk/contents.hpp"
 #include "protocol/timing.hpp"
 
@@ -47,7 +48,9 @@ class Disk {
     counted = save;
   }
   // Whether the job may end, as far as this machine knows.
-  bool is_done() const { return unwritten == 0 && awaited == 0; }
+  bool is_done() const { return !unwritten.has_awaited() && awaited == 0; }
+  // Whether it must then fail.
+  bool lacks_a_save() const { return gave_up || unwritten.has_lost(); }
 
   disk::Files& files;
   const std::uint32_t job;  // its number in the folder
@@ -60,9 +63,9 @@ class Disk {
   std::atomic<bool> hurried = false;
   // Every rank has finalized. A save that then cannot be written is given up, and fails the job.
   std::atomic<bool> closing = false;
-  // Names whose last save is not written, among those whose lists this machine's stores hold.
-  std::atomic<std::int64_t> unwritten = 0;
-  // Segments of such saves that they hold or held, and Notices. These outlast every list.
+  Unwritten unwritten;
+  // Segments of unwritten saves that its stores hold or held, and Notices. These outlast every
+  // list.
   std::atomic<std::int64_t> awaited = 0;
   // A save was given up. This is set before that lowers a count, on every machine that counted it.
   std::atomic<bool> gave_up = false;

@@ -15,8 +15,10 @@ OnDisk Registrar::on_disk() const {
 
 // Before any record that tells of the change, so that no job ends between the two.
 void Registrar::count_unwritten() {
-  if (post_.disk == nullptr || std::exchange(counted_, is_unwritten()) == is_unwritten()) return;
-  post_.disk->unwritten += counted_ ? 1 : -1;
+  if (post_.disk == nullptr || (!std::exchange(counted_, is_unwritten()) && !counted_)) return;
+  if (!counted_) return post_.disk->unwritten.clear(this);
+  post_.disk->unwritten.note(
+      this, {.name = std::string(name_.text()), .step = list_.step, .is_told_here = leading_});
 }
 
 // Whoever holds a part of a save keeps the job from ending until that is written or replaced.

@@ -51,6 +51,8 @@ enum class Topic : std::uint32_t {
   kCleared,
   kBook,
   kBooked,
+  kImageRequest,
+  kImageReply,
 };
 
 // Names the registrar of a name, and rises whenever that changes: see Line.
@@ -407,6 +409,31 @@ struct Reply {
   SaveId save;                 // none if it has nothing
   std::int64_t step = 0;
   std::uint64_t more = 0;  // Locations, in further replies
+};
+
+// From any store to the cataloguer of that term, about the mirrored window that the envelope names.
+struct ImageRequest {
+  static constexpr Topic kTopic = Topic::kImageRequest;
+  enum class Verb : std::uint32_t {
+    kCheck,  // that the folder has this image or a later one. Serial 0 stands for an earlier job's
+    kLook,   // only for a drop
+    kAdd,    // its file is written
+    kDrop,
+  };
+  Verb verb{};
+  wire::MirrorUse use{};
+  std::uint64_t window = 0;  // these three are as in disk::ListedImage
+  std::uint64_t serial = 0;
+  std::uint64_t bytes = 0;
+  std::uint32_t number = 0;  // that the sender has given the request
+  std::uint32_t term = 0;
+};
+
+struct ImageReply {
+  static constexpr Topic kTopic = Topic::kImageReply;
+  std::uint32_t number = 0;
+  Outcome outcome{};             // as in Reply, or kAbandoned if the cataloguer has been lost
+  std::uint64_t is_dropped = 0;  // the catalog says so of that window
 };
 
 }  // namespace tidelock::protocol::checkpoint

@@ -13,7 +13,8 @@ void on(const Envelope& envelope, Bytes body, Action action) {
 // The others are between holders, or carry a serial by which the cataloguer orders them.
 bool ends_with_term(Topic topic) {
   using enum Topic;
-  constexpr std::array kLasting{kPull, kCredit, kPiece, kLast, kPart, kReply, kOutdated};
+  constexpr std::array kLasting{kPull,  kCredit,   kPiece,        kLast,      kPart,
+                                kReply, kOutdated, kImageRequest, kImageReply};
   return std::ranges::count(kLasting, topic) == 0;
 }
 
@@ -79,14 +80,17 @@ void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes bod
   on<Result>(envelope, body, to_copies);
   on<Result>(envelope, body, [&](const Result& result, Bytes) { calls_.receive(result); });
 
-  const auto to_cataloguer = [&](const auto& note, Bytes) {
+  const auto to_cataloguer = [&](const auto& note, const auto&... sender) {
     if (post_.disk != nullptr && post_.cataloguer(note.term) == post_.self &&
         !post_.layout.is_vacant_in_line({}, note.term)) {
-      cataloguer(note.term).receive(name, note);
+      cataloguer(note.term).receive(sender..., name, note);
     }
   };
-  on<Request>(envelope, body, to_cataloguer);
-  on<Part>(envelope, body, to_cataloguer);
+  on<Request>(envelope, body, [&](const Request& request, Bytes) { to_cataloguer(request); });
+  on<Part>(envelope, body, [&](const Part& part, Bytes) { to_cataloguer(part); });
+  on<ImageRequest>(envelope, body,
+                   [&](const ImageRequest& request, Bytes) { to_cataloguer(request, from); });
+  on<ImageReply>(envelope, body, [&](const ImageReply& reply, Bytes) { clerk_.receive(reply); });
 
   const auto to_registrar = [&](const auto&... arguments) {
     const auto registrar = registrars_.try_emplace(name, post_, name).first;
@@ -130,7 +134,10 @@ bool CheckpointStore::is_drained() const {
 void CheckpointStore::spread_news() {
   if (!post_.layout.take_news() || expelled()) return;
   const std::uint32_t followed = std::exchange(seat_changes_, post_.layout.seat_changes());
-  if (followed != seat_changes_ && post_.layout.was_aside_since(post_.self, followed)) leave_seat();
+  const bool was_aside =
+      followed != seat_changes_ && post_.layout.was_aside_since(post_.self, followed);
+  if (was_aside) leave_seat();
+  clerk_.machines_changed(was_aside);
   calls_.machines_changed();
   copies_.machines_changed();
   notices_.machines_changed();

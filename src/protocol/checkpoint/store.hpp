@@ -3,11 +3,13 @@
 //
 // A store has four roles. Calls speaks for the rank in that slot, Copies holds copies of anybody's
 // segments, a Registrar keeps the list of a name, and Notices what must outlast that. One store of
-// a job that has a checkpoint folder is also its Cataloguer.
+// a job that has a checkpoint folder is also its Cataloguer, which mirrored windows reach through
+// the ImageClerk of their machine's first store.
 #pragma once
 
 #include "protocol/checkpoint/cataloguer.hpp"
 #include "protocol/checkpoint/copies.hpp"
+#include "protocol/checkpoint/image_clerk.hpp"
 #include "protocol/checkpoint/notices.hpp"
 #include "protocol/checkpoint/registrar.hpp"
 
@@ -26,6 +28,9 @@ class CheckpointStore {
   bool make_room(const wire::CheckpointCall& turn, const Window& window);
   void end_call(CallId id);
   void rank_ended();
+  void ask_cataloguer(const Name& name, const ImageRequest& request, ImageClerk::Then then) {
+    if (!expelled()) clerk_.ask(name, request, std::move(then));
+  }
 
   // From another store, or from itself.
   void receive(StoreId from, Bytes body);
@@ -38,7 +43,9 @@ class CheckpointStore {
   void write_off(MachineId machine) { post_.layout.write_off(machine); }
   void write_off_seat_changes(std::uint32_t count) { post_.layout.write_off_seat_changes(count); }
   // Not by the look-up of a name that opening a mirrored window makes.
-  bool is_in_use() const { return has_saved_or_restored_ || copies_.holds_any(); }
+  bool is_in_use() const {
+    return has_saved_or_restored_ || copies_.holds_any() || clerk_.has_asked();
+  }
   // Since the last news, some list here has yet to reach those that are now to hold it, or some
   // copy to be claimed by its new registrar.
   bool is_moving_lists() const {
@@ -73,6 +80,7 @@ class CheckpointStore {
   Calls calls_{post_};
   Copies copies_{post_, calls_};
   Notices notices_{post_};
+  ImageClerk clerk_{post_};
   Registrars registrars_;
   bool has_saved_or_restored_ = false;
   // Some of their names, so that only news of a machine costs in proportion to all.

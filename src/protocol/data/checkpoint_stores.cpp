@@ -348,6 +348,15 @@ void CheckpointStores::end_calls(Turn& turn, Rank rank) {
   pacer_->rank_ended(rank);
 }
 
+void CheckpointStores::ask_cataloguer(const wire::CheckpointName& name,
+                                      const checkpoint::ImageRequest& request,
+                                      checkpoint::ImageClerk::Then then) {
+  chores_.add([=, this, then = std::move(then)](Turn& turn) {
+    with_store(turn, SlotId{0},
+               [&](CheckpointStore& store) { store.ask_cataloguer(name, request, then); });
+  });
+}
+
 void CheckpointStores::count_machines() {
   const Directory& directory = context_.directory;
   std::size_t live = 0;

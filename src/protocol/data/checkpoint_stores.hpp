@@ -15,6 +15,8 @@ class BlockPool;
 class CheckpointStore;
 class Pacer;
 class Room;
+struct ImageReply;
+struct ImageRequest;
 }  // namespace checkpoint
 
 class CheckpointStores {
@@ -52,6 +54,9 @@ class CheckpointStores {
   bool call(Turn& turn, const wire::Record& record);
   // Once this returns, no store touches the rank's windows.
   void end_calls(Turn& turn, Rank rank);
+  // Any thread may call this, and it never waits. `then` is called in a store.
+  void ask_cataloguer(const wire::CheckpointName& name, const checkpoint::ImageRequest& request,
+                      std::function<void(const checkpoint::ImageReply&)> then);
   void describe(Turn& turn, Snapshot& snapshot);
   // Whether a list here has a segment with one copy left. It waits for each store.
   bool knows_of_repairs(Turn& turn);

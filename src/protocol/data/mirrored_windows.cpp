@@ -1,6 +1,7 @@
 #include "protocol/data/mirrored_windows.hpp"
 
 #include "protocol/checkpoint/disk.hpp"
+#include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/mirror/mirrors.hpp"
 
 namespace tidelock::protocol {
@@ -9,8 +10,9 @@ using mirror::Mirrors;
 using wire::Kind;
 
 struct MirroredWindows::Parts final : mirror::Host {
-  Parts(DataPath& its_data, Control& its_control, checkpoint::Disk* its_disk)
-      : data(its_data), control(its_control), disk(its_disk) {}
+  Parts(DataPath& its_data, Control& its_control, CheckpointStores& its_stores,
+        checkpoint::Disk* its_disk)
+      : data(its_data), control(its_control), stores(its_stores), disk(its_disk) {}
 
   // All notes to one machine take one link, which keeps their order.
   std::byte* send(MachineId other, const wire::Header& header) override {
@@ -46,12 +48,17 @@ struct MirroredWindows::Parts final : mirror::Host {
       } catch (const disk::FileError& thrown) {
         error = thrown;
       }
-      return [=, this] {
-        data.chores().add(
-            [=, this](Turn& later) { enter(later, [&] { then(error ? &*error : nullptr); }); });
-      };
+      return [=, this] { enter_later([=] { then(error ? &*error : nullptr); }); };
     });
   }
+  void ask_cataloguer(std::string_view name, const mirror::ImageRequest& request,
+                      mirror::CatalogResult then) override {
+    stores.ask_cataloguer(wire::CheckpointName::of(name), request,
+                          [this, then = std::move(then)](const mirror::ImageReply& reply) {
+                            enter_later([=] { then(reply); });
+                          });
+  }
+  checkpoint::Unwritten& unwritten() override { return disk->unwritten; }
   void lock_event(const LockEvent& event) override { context.control.lock_event(event); }
   void checkpoint_event(const CheckpointEvent& event) override { control.checkpoint_event(event); }
 
@@ -87,23 +94,19 @@ struct MirroredWindows::Parts final : mirror::Host {
   void flush(Turn& callers) {
     locked(callers, [&] {
       flusher = nullptr;
-      // Before any answer leaves, or a SIGTERM that followed it could find nothing to wait for.
-      if (!is_awaited) count_unwritten();
       mirrors.flush();
     });
   }
 
-  void count_unwritten() {
-    if (disk == nullptr || is_awaited == mirrors.is_unwritten()) return;
-    is_awaited = !is_awaited;
-    disk->awaited += is_awaited ? 1 : -1;
+  void enter_later(std::function<void()> action) {
+    data.chores().add([this, action = std::move(action)](Turn& later) { enter(later, action); });
   }
 
   DataPath& data;
   const data::Context& context = data.context();
   Control& control;
+  CheckpointStores& stores;
   checkpoint::Disk* const disk;
-  bool is_awaited = false;  // as that counts
 
   Mutex mutex;
   Turn* turn = nullptr;
@@ -117,8 +120,9 @@ struct MirroredWindows::Parts final : mirror::Host {
   std::atomic<bool> has_news = false;
 };
 
-MirroredWindows::MirroredWindows(DataPath& data, Control& control, checkpoint::Disk* disk)
-    : parts_(std::make_unique<Parts>(data, control, disk)) {
+MirroredWindows::MirroredWindows(DataPath& data, Control& control, CheckpointStores& stores,
+                                 checkpoint::Disk* disk)
+    : parts_(std::make_unique<Parts>(data, control, stores, disk)) {
   data.handlers().for_engine.add(Kind::kMirrorNote, [this](Turn& turn, const data::SharedLink& from,
                                                            const wire::Record& note) {
     parts_->enter(turn, [&] { parts_->mirrors.receive(from.id.peer, note); });
@@ -183,10 +187,7 @@ void MirroredWindows::fenced(Turn& turn, std::uint32_t view) {
 }
 
 void MirroredWindows::tick(Turn& turn) {
-  parts_->enter(turn, [&] {
-    parts_->mirrors.tick();
-    parts_->count_unwritten();
-  });
+  parts_->enter(turn, [&] { parts_->mirrors.tick(); });
 }
 
 void MirroredWindows::describe(Turn& turn, Snapshot& snapshot) {

@@ -8,6 +8,8 @@
 
 namespace tidelock::protocol {
 
+class CheckpointStores;
+
 namespace checkpoint {
 class Disk;
 }  // namespace checkpoint
@@ -26,7 +28,8 @@ class MirroredWindows {
   };
 
   // `disk` is null if the job has no checkpoint folder.
-  MirroredWindows(DataPath& data, Control& control, checkpoint::Disk* disk);
+  MirroredWindows(DataPath& data, Control& control, CheckpointStores& stores,
+                  checkpoint::Disk* disk);
   ~MirroredWindows();
 
   // Any thread may call this, and it never waits. It counts before any later record is taken.

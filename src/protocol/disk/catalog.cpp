@@ -29,9 +29,34 @@ struct EntryHead {
 };
 static_assert(sizeof(Start) == 16 && sizeof(Head) == 24 && sizeof(EntryHead) == 104);
 
+constexpr std::uint64_t kFirstWithImages = 3;
+
+struct ImageRow {
+  static constexpr std::uint64_t kDrop = 2;
+
+  Name name;
+  std::uint64_t kind = 0;  // or a MirrorUse
+  std::uint64_t job = 0;
+  std::uint64_t window = 0;
+  std::uint64_t serial = 0;
+  std::uint64_t bytes = 0;
+};
+static_assert(sizeof(ImageRow) == 104 && ImageRow::kDrop == number_of(wire::MirrorUse::kAny));
+
+bool is_sound(const Name& name) { return !name.text().empty() && name == Name::of(name.text()); }
+
 bool is_sound(const EntryHead& head) {
-  return !head.name.text().empty() && head.name == Name::of(head.name.text()) && head.save &&
-         head.step >= 0 && head.segments > 0;
+  return is_sound(head.name) && head.save && head.step >= 0 && head.segments > 0;
+}
+
+bool take_image(Bytes& bytes, Catalog& catalog) {
+  const auto row = wire::take<ImageRow>(bytes);
+  if (!row || !is_sound(row->name) || row->kind > ImageRow::kDrop || row->job > UINT32_MAX)
+    return false;
+  ImageId id{std::string(row->name.text()), static_cast<std::uint32_t>(row->job), row->window,
+             row->serial};
+  if (row->kind != ImageRow::kDrop) id.use = static_cast<wire::MirrorUse>(row->kind);
+  return catalog.images.emplace(id.name, ListedImage{id, row->bytes}).second;
 }
 
 bool take_entry(Bytes& bytes, Catalog& catalog, std::uint64_t version) {
@@ -70,6 +95,16 @@ void Catalog::add(const Name& name, const Entry& entry, std::size_t keep) {
   saves.resize(std::min(saves.size(), keep));
 }
 
+void Catalog::add(const ListedImage& image) {
+  ListedImage& listed = images[image.id.name];
+  if (listed.id < image.id) listed = image;
+}
+
+const ListedImage* Catalog::find_image(std::string_view name) const {
+  const auto found = images.find(name);
+  return found == images.end() ? nullptr : &found->second;
+}
+
 const Entry* Catalog::find(const Name& name, SaveId save) const {
   return newest(*this, name, [&](const Entry& each) { return each.save == save; });
 }
@@ -100,13 +135,23 @@ std::vector<std::byte> encode(const Catalog& catalog) {
   };
   std::uint64_t entries = 0;
   for (const auto& [name, saves] : catalog.entries) entries += saves.size();
-  // With one save for each name, a folder of version 1 stays as it is, even on a full disk.
-  append(Start{.version = entries == catalog.entries.size() ? 1 : Catalog::kVersion});
+  // The lowest that will do, so that an old folder stays as it is, even on a full disk.
+  append(Start{.version = catalog.lists_images                ? kFirstWithImages
+                          : entries == catalog.entries.size() ? 1
+                                                              : 2});
   append(Head{catalog.folder, catalog.serial, entries});
   for (const auto& [name, saves] : catalog.entries) {
     for (const Entry& entry : saves) {
       append(EntryHead{name, entry.save, entry.step, entry.written_at, entry.segments.size()});
       for (const Location& segment : entry.segments) append(segment);
+    }
+  }
+  if (catalog.lists_images) {
+    append(std::uint64_t{catalog.images.size()});
+    for (const auto& [name, image] : catalog.images) {
+      const ImageId& id = image.id;
+      append(ImageRow{Name::of(name), id.use ? number_of(*id.use) : ImageRow::kDrop, id.job,
+                      id.window, id.serial, image.bytes});
     }
   }
   append(checksum(bytes));
@@ -129,6 +174,10 @@ Catalog decode(Bytes bytes, const std::string& path) {
   Catalog catalog{.serial = head.serial, .folder = head.folder};
   for (std::uint64_t i = 0; i < head.entries; ++i)
     require(take_entry(bytes, catalog, start.version));
+  catalog.lists_images = start.version >= kFirstWithImages;
+  std::uint64_t images = 0;
+  require(!catalog.lists_images || wire::take_into(images, bytes));
+  while (catalog.images.size() < images) require(take_image(bytes, catalog));
   require(bytes.empty());
   return catalog;
 }

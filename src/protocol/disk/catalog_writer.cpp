@@ -30,8 +30,12 @@ std::uint32_t job_that_made(const std::string& file) {
 std::uint32_t next_job_number(Files& files) {
   std::uint32_t last = 0;
   for (const std::string& name : files.list()) last = std::max(last, job_that_made(name));
-  // A pack that is missing keeps its name, so that no new one is taken for it.
-  for (const PackId& pack : read_contents(files).packs) last = std::max(last, pack.tenure.job);
+  // A file that is missing keeps its name, so that no new one is taken for it.
+  const Contents contents = read_contents(files);
+  for (const PackId& pack : contents.packs) last = std::max(last, pack.tenure.job);
+  if (contents.catalog) {
+    for (const auto& [name, image] : contents.catalog->images) last = std::max(last, image.id.job);
+  }
   return last + 1;
 }
 
@@ -97,6 +101,10 @@ void CatalogWriter::open() {
     has_unread_copy_ = error.code() != FileError::kDamaged && error.code() != ENOENT;
   }
   catalog_ = std::move(contents.catalog);
+  // This job's images count only once they are listed.
+  std::erase_if(catalog_->images, [this](const auto& each) {
+    return !catalog_->lists_images && each.second.id.job == tenure_.job;
+  });
   if (contents.in_both) stored_ = encode(*catalog_);
   listed_ = std::move(contents.packs);
 }
@@ -117,7 +125,11 @@ void CatalogWriter::commit_to(Catalog next, const std::vector<Change>& changes) 
       next.entries.erase(name);
     }
   }
+  next.lists_images |= !next.images.empty();
   if (next == *catalog_ && is_stored()) return;
+  std::erase_if(next.images, [this](const auto& each) {
+    return each.second.is_drop() && each.second.id.job < tenure_.job;
+  });
   repack(files_, next, {tenure_, PackId::kRepacked, ++repacked_}, unreadable_);
   next.serial = ++catalog_->serial;  // a failed one's is not used again
   try {
@@ -171,6 +183,23 @@ void CatalogWriter::sweep(const std::function<bool(const PackId&)>& is_spent) {
                               : pack->tenure < tenure_ && catalog() != nullptr && !has_unread_copy_;
     if (unwanted) files_.remove(name);
   }
+}
+
+void CatalogWriter::sweep_images(std::set<ImageId>& spent) {
+  if (catalog() == nullptr || stored_.empty()) return;  // a power cut might leave another catalog
+  require_owner(files_, owner_file_);
+  for (const std::string& name : files_.list()) {
+    const bool is_draft = name.starts_with(kDraftPrefix);
+    const auto id = ImageId::of(is_draft ? name.substr(kDraftPrefix.size()) : name);
+    if (!id) continue;
+    const ListedImage* listed = catalog_->find_image(id->name);
+    if (listed != nullptr && listed->id == *id) continue;
+    // The host of a window that has just been dropped may still be writing.
+    const bool is_replaced = id->job < tenure_.job || (listed != nullptr && *id < listed->id &&
+                                                       !(is_draft && listed->is_drop()));
+    if (spent.contains(*id) || (is_replaced && catalog_->lists_images)) files_.remove(name);
+  }
+  spent.clear();
 }
 
 }  // namespace tidelock::protocol::disk

@@ -42,11 +42,14 @@ class CatalogWriter {
   // Once this returns, the catalog with these changes survives a power cut and the loss of any one
   // file. After a FileError the folder has all of them or none, and catalog() has none.
   void commit(const std::vector<Change>& changes);
-  // The same, but it makes the changes to `next`, which was catalog() since the last sweep.
+  // The same, but it makes the changes to `next`. That was catalog() since the last sweep, but for
+  // any images that have been added.
   void commit_to(Catalog next, const std::vector<Change>& changes);
   // Deletes the packs that no catalog lists or will. Of those that this tenure's machines wrote, it
   // deletes only what `is_spent`.
   void sweep(const std::function<bool(const PackId&)>& is_spent);
+  // Likewise for images. No other tenure has been offered those in `spent`, which are taken out.
+  void sweep_images(std::set<ImageId>& spent);
 
   // Null unless the folder is open, and was this tenure's at the last look.
   const Catalog* catalog() const {

@@ -10,7 +10,7 @@ namespace tidelock::protocol::disk {
 constexpr std::array<std::string_view, 3> kKinds{"window", "queue", "dropped"};
 
 std::string ImageId::file() const {
-  return formatted("{}-{}-{}-{}-{}", use ? kKinds[number_of(*use)] : kKinds.back(), job, version,
+  return formatted("{}-{}-{}-{}-{}", use ? kKinds[number_of(*use)] : kKinds.back(), job, window,
                    serial, boost::algorithm::hex_lower(name));
 }
 
@@ -29,20 +29,24 @@ std::optional<ImageId> ImageId::of(std::string_view file) try {
     const std::string_view word = next_word();
     std::from_chars(word.begin(), word.end(), number);
   };
-  read(id.job), read(id.version), read(id.serial);
+  read(id.job), read(id.window), read(id.serial);
   id.name = boost::algorithm::unhex(std::string(rest));
+  if (id.name.empty() || wire::CheckpointName::of(id.name).text() != id.name) return std::nullopt;
   return id.file() == file ? std::optional(id) : std::nullopt;
 } catch (const boost::algorithm::hex_decode_error&) {
   return std::nullopt;
 }
 
-std::map<std::string, ImageId, std::less<>> list_images(Files& files) {
-  std::map<std::string, ImageId, std::less<>> latest;
-  for (const std::string& file : files.list()) {
+std::vector<ImageId> images_among(const std::vector<std::string>& files) {
+  std::map<std::string, ImageId> latest;
+  for (const std::string& file : files) {
     if (const auto id = ImageId::of(file)) latest[id->name] = std::max(latest[id->name], *id);
   }
-  std::erase_if(latest, [](const auto& each) { return !each.second.use; });
-  return latest;
+  std::vector<ImageId> images;
+  for (const auto& [name, id] : latest) {
+    if (id.use) images.push_back(id);
+  }
+  return images;
 }
 
 }  // namespace tidelock::protocol::disk

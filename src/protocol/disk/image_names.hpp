@@ -9,22 +9,30 @@
 
 namespace tidelock::protocol::disk {
 
-// What a file's name says. Of one window's files the greatest counts, so a former host that wakes
-// and writes does no harm.
+// What a file's name says. A later image of a name has a greater one, so the catalog can refuse
+// that of a former host that wakes and writes.
 struct ImageId {
   // None for any other file.
   static std::optional<ImageId> of(std::string_view file);
+  // Follows every image of that window, and of those before it.
+  static ImageId drop(std::string name, std::uint32_t job, std::uint64_t window) {
+    return {std::move(name), job, window, UINT64_MAX};
+  }
   std::string file() const;
   auto operator<=>(const ImageId&) const = default;
 
   std::string name;
   std::uint32_t job = 0;
-  std::uint64_t version = 0;  // of a placement
+  std::uint64_t window = 0;  // in the order in which that job made them, from 1
   std::uint64_t serial = 0;
-  std::optional<wire::MirrorUse> use;  // none for the empty file that marks a drop
+  std::optional<wire::MirrorUse> use;  // none for a drop
 };
 
-// By name, without those that were dropped.
-std::map<std::string, ImageId, std::less<>> list_images(Files& files);
+// Starts the name of a file that is being written.
+inline constexpr std::string_view kDraftPrefix = "draft-";
+
+// The greatest of each name, unless that is a drop. It is what counts where the catalog is too old
+// to list images.
+std::vector<ImageId> images_among(const std::vector<std::string>& files);
 
 }  // namespace tidelock::protocol::disk

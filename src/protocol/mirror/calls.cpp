@@ -40,13 +40,13 @@ bool Mirrors::serve(Call& call) {
   if (task == MirrorTask::kPeek) {
     answer(call, exists ? MirrorOutcome::kDone : MirrorOutcome::kMissing,
            window != nullptr ? wire::kFirstMirror + window->id : 0);
-  } else if (task == MirrorTask::kLookOnDisk) {
-    look_on_disk(call);
+  } else if (task == MirrorTask::kLookUp && exists) {
+    answer(call, MirrorOutcome::kDone);
   } else if (task == MirrorTask::kDrop && window != nullptr) {
     if (!exists || call.dropped.value_or(window->id) != window->id) {
       const Window& dropped = call.dropped ? windows_[*call.dropped] : *window;
       if (!await_fence(dropped)) return false;
-      finish_drop(call, dropped);
+      answer(call, MirrorOutcome::kDone);
       return true;
     }
     if (MirrorUse{window->placement.use} == MirrorUse::kQueue && window->is_held() &&
@@ -55,7 +55,7 @@ bool Mirrors::serve(Call& call) {
       return true;
     }
     call.dropped = window->id;
-    call.wish = {name, next, Fate::kDropped};
+    if (drop_on_disk(call, window)) call.wish = {name, next, Fate::kDropped};
     return false;
   } else if (task == MirrorTask::kListTasks && exists) {
     list_tasks(call, MirrorUse{window->placement.use});
@@ -76,11 +76,14 @@ bool Mirrors::serve(Call& call) {
 bool Mirrors::serve_unplaced(Call& call, Version next) {
   const std::string name(call.asked.name.text());
   const bool is_stored = next == 1 && stored_ && stored_->contains(name);
-  const MirrorUse use = is_stored ? *stored_->at(name).use : call.asked.use;
+  const MirrorUse use = is_stored ? *stored_->at(name).id.use : call.asked.use;
   if (!is_stored && call.asked.task != MirrorTask::kOpen) {
     answer(call, MirrorOutcome::kMissing);
   } else if (call.asked.task == MirrorTask::kDrop) {
-    call.wish = {name, next, Fate::kDropped};
+    if (drop_on_disk(call, nullptr)) call.wish = {name, next, Fate::kDropped};
+    return false;
+  } else if (call.asked.task == MirrorTask::kLookUp) {
+    answer(call, MirrorOutcome::kDone);
   } else if (call.asked.task == MirrorTask::kListTasks) {
     list_tasks(call, use);
   } else if (!call.asked.accepts(use)) {
@@ -121,31 +124,23 @@ MirrorOutcome Mirrors::report(const disk::FileError& error) {
 void Mirrors::list_folder() {
   if (std::exchange(is_listing_, true)) return;
   const auto found = std::make_shared<Stored>();
-  host_.on_disk([found](const Folder& folder) { *found = list_images(folder.files); },
-                [this, found](const disk::FileError* error) {
-                  is_listing_ = false;
-                  if (error == nullptr) {
-                    stored_ = std::move(*found);
-                    return serve_calls();
-                  }
-                  const MirrorOutcome outcome = report(*error);
-                  std::erase_if(calls_, [&](const Call& call) {
-                    if (call.wish || call.asked.task == MirrorTask::kAwait) return false;
-                    answer(call, outcome);
-                    return true;
-                  });
-                });
-}
-
-void Mirrors::look_on_disk(const Call& call) {
-  if (!host_.has_folder()) return answer(call, MirrorOutcome::kMissing);
-  const auto is_there = std::make_shared<bool>(false);
   host_.on_disk(
-      [=](const Folder& folder) {
-        *is_there = list_images(folder.files).contains(call.asked.name.text());
+      [found](const Folder& folder) {
+        *found = read_catalog(folder.files).images;
+        std::erase_if(*found, [](const auto& each) { return each.second.is_drop(); });
       },
-      [=, this](const disk::FileError*) {
-        answer(call, *is_there ? MirrorOutcome::kDone : MirrorOutcome::kMissing);
+      [this, found](const disk::FileError* error) {
+        is_listing_ = false;
+        if (error == nullptr) {
+          stored_ = std::move(*found);
+          return serve_calls();
+        }
+        const MirrorOutcome outcome = report(*error);
+        std::erase_if(calls_, [&](const Call& call) {
+          if (call.wish || call.dropped || call.asked.task == MirrorTask::kAwait) return false;
+          answer(call, outcome);
+          return true;
+        });
       });
 }
 
@@ -156,10 +151,8 @@ void Mirrors::list_tasks(const Call& call, MirrorUse use) {
   const auto tasks = std::make_shared<std::vector<queue::Task>>();
   host_.on_disk(
       [=](const Folder& folder) {
-        const disk::Contents contents = disk::read_contents(folder.files);
-        if (contents.is_new()) return;
-        if (!contents.catalog) throw disk::FileError(contents.errors.begin()->second);
-        for (const auto& [name, entry] : contents.catalog->entries) {
+        const disk::Catalog catalog = read_catalog(folder.files);
+        for (const auto& [name, entry] : catalog.entries) {
           const auto owner = queue::owner_of(name.text());
           if (owner && owner->queue == call.asked.name.text()) tasks->push_back(owner->task);
         }
@@ -171,14 +164,37 @@ void Mirrors::list_tasks(const Call& call, MirrorUse use) {
       });
 }
 
-// Whoever dropped it before may not have lived to mark the folder.
-void Mirrors::finish_drop(const Call& call, const Window& dropped) {
-  if (!host_.has_folder()) return answer(call, MirrorOutcome::kDone);
-  host_.on_disk(
-      [last = dropped.placement](const Folder& folder) { folder.drop(last.name, last.version); },
-      [=, this](const disk::FileError* error) {
-        answer(call, error == nullptr ? MirrorOutcome::kDone : report(*error));
+// The folder comes first, so a drop that fails there drops nothing. Once the catalog lists it, this
+// machine or the window's host finishes it, whatever becomes of the call. Returns whether it does.
+bool Mirrors::drop_on_disk(Call& call, const Window* window) {
+  const std::string name(call.asked.name.text());
+  if (!host_.has_folder()) return true;
+  if (window != nullptr ? window->is_dropped_on_disk : stored_and_dropped_.contains(name))
+    return true;
+  const std::uint64_t number = window != nullptr ? number_in_catalog(window->id) : 0;
+  if (std::exchange(call.dropping, number) != number) ask_for_drop(name, number);
+  return false;
+}
+
+void Mirrors::ask_for_drop(const std::string& name, std::uint64_t number) {
+  const auto then = [=, this](const ImageReply& reply) {
+    if (reply.outcome == checkpoint::Outcome::kAbandoned) return ask_for_drop(name, number);
+    if (reply.is_dropped == 0) {
+      std::erase_if(calls_, [&](const Call& call) {
+        if (call.dropping != number || call.asked.name.text() != name) return false;
+        answer(call, outcome_of(reply.outcome));
+        return true;
       });
+    } else if (number == 0) {
+      stored_and_dropped_.insert(name);
+    } else {
+      Window& window = windows_[number - number_in_catalog(0)];
+      window.is_dropped_on_disk = true;
+      review(window);
+    }
+    serve_calls();
+  };
+  host_.ask_cataloguer(name, {.verb = ImageRequest::Verb::kDrop, .window = number}, then);
 }
 
 void Mirrors::send_wishes() {

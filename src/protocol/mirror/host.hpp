@@ -3,6 +3,8 @@
 
 #include <functional>
 
+#include "protocol/checkpoint/notes.hpp"
+#include "protocol/checkpoint/unwritten.hpp"
 #include "protocol/mirror/image.hpp"
 #include "protocol/mirror/notes.hpp"
 #include "protocol/observation.hpp"
@@ -10,9 +12,16 @@
 
 namespace tidelock::protocol::mirror {
 
+using checkpoint::ImageReply;
+using checkpoint::ImageRequest;
 using DiskTask = std::function<void(const Folder&)>;
 using DiskResult = std::function<void(const disk::FileError* error)>;  // which may be null
+using CatalogResult = std::function<void(const ImageReply&)>;
 
+// Zero stands for a window of an earlier job that this one has not opened.
+constexpr std::uint64_t number_in_catalog(Id id) { return std::uint64_t{id} + 1; }
+
+wire::MirrorOutcome outcome_of(checkpoint::Outcome of_disk);
 wire::MirrorOutcome outcome_of(const disk::FileError& error);
 
 // Of writes to the checkpoint folder.
@@ -45,6 +54,10 @@ class Host {
   virtual Urgency urgency() = 0;
   // `task` runs on a thread that may block. `then` follows as one more call of the Mirrors.
   virtual void on_disk(DiskTask task, DiskResult then) = 0;
+  // `then` follows likewise.
+  virtual void ask_cataloguer(std::string_view name, const ImageRequest& request,
+                              CatalogResult then) = 0;
+  virtual checkpoint::Unwritten& unwritten() = 0;
 
   virtual void lock_event(const LockEvent& event) = 0;
   virtual void checkpoint_event(const CheckpointEvent& event) = 0;

@@ -12,7 +12,6 @@ namespace {
 using disk::FileError;
 
 constexpr std::array<char, 8> kMagic{'T', 'I', 'D', 'E', 'L', 'O', 'C', 'K'};
-constexpr std::string_view kDraft = "draft-";
 
 // Every version starts with the first two fields, and ends with the checksum of all before it.
 struct Head {
@@ -72,26 +71,10 @@ bool take_extent(Bytes& rest, Image& image) {
 
 void append(Buffer& file, Bytes bytes) { std::ranges::copy(bytes, file.extend(bytes.size())); }
 
-// The mark of an earlier job's drop goes too, unless it still hides a file.
-void remove_replaced(disk::Files& files, const ImageId& latest) {
-  std::map<std::string, std::vector<ImageId>> others;
-  for (const std::string& file : files.list()) {
-    const auto id = ImageId::of(file.starts_with(kDraft) ? file.substr(kDraft.size()) : file);
-    if (!id) continue;
-    if (id->name != latest.name) {
-      others[id->name].push_back(*id);
-    } else if (*id < latest) {
-      files.remove(file);
-    }
-  }
-  for (const auto& [name, ids] : others) {
-    if (ids.size() == 1 && !ids[0].use && ids[0].job < latest.job) files.remove(ids[0].file());
-  }
-}
-
+// A catalog of an earlier version takes any image for listed, so none may be seen half written.
 void put_in_place(const Folder& folder, const ImageId& id, Bytes contents) {
   disk::Files& files = folder.files;
-  const std::string draft = formatted("{}{}", kDraft, id.file());
+  const std::string draft = formatted("{}{}", disk::kDraftPrefix, id.file());
   disk::require_owner(files, folder.owner_file);
   files.remove(draft);
   try {
@@ -104,8 +87,6 @@ void put_in_place(const Folder& folder, const ImageId& id, Bytes contents) {
     throw;
   }
   files.sync_names();
-  disk::require_owner(files, folder.owner_file);
-  remove_replaced(files, id);
 }
 
 }  // namespace
@@ -151,28 +132,28 @@ Image Image::decode(Bytes file, const std::string& path) {
   return image;
 }
 
-void Folder::write(ImageId id, Buffer image) const {
+std::uint64_t Folder::write(ImageId id, Buffer image) const {
   id.job = job;
   wire::put(image.data() + offsetof(Head, written_at), files.seconds_since_1970());
   append(image, wire::bytes_of(disk::checksum(image.view())));
   put_in_place(*this, id, image.view());
-}
-
-void Folder::drop(const std::string& name, std::uint64_t version) const {
-  // Several machines may mark one drop, each under a name of its own.
-  put_in_place(*this, {name, job, version, files.random_number()}, {});
+  return image.size();
 }
 
 std::vector<std::byte> Folder::read(const std::string& name) const {
-  const auto all = list_images(files);
-  const auto found = all.find(name);
-  if (found == all.end()) throw FileError(files.path_of(ImageId{name}.file()), ENOENT);
-  const std::string file = found->second.file();
+  const auto look_up = [&] {
+    const disk::Catalog catalog = read_catalog(files);
+    if (const disk::ListedImage* image = catalog.find_image(name)) return *image;
+    throw FileError(files.path_of(disk::kCatalogNames[0]), FileError::kReplaced);
+  };
+  const disk::ListedImage listed = look_up();
+  if (listed.is_drop()) return {};
+  const std::string file = listed.id.file();
   std::vector<std::byte> bytes;
   try {
     bytes = disk::read_whole(files, file);
   } catch (const FileError&) {
-    if (list_images(files)[name] == found->second) throw;
+    if (look_up() == listed) throw;
     return read(name);  // it has just been replaced
   }
   if (Image::decode(bytes, files.path_of(file)).name.text() != name)

@@ -33,10 +33,9 @@ struct Image {
 
 // One job's use of its folder. Each call may block, and throws FileError.
 struct Folder {
-  // These two also remove the name's earlier files.
-  void write(ImageId id, Buffer image) const;
-  void drop(const std::string& name, std::uint64_t version) const;
-  // The whole file, which has been checked.
+  // It counts once the catalog lists it. Returns the file's length.
+  std::uint64_t write(ImageId id, Buffer image) const;
+  // The whole file that the catalog lists, which has been checked. Nothing if it lists a drop.
   std::vector<std::byte> read(const std::string& name) const;
 
   disk::Files& files;

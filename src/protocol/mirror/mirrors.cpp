@@ -102,6 +102,7 @@ void Mirrors::tick() {
     Window& window = windows_[id];
     if (window.sender && window.sender->tick()) mark(window);
     watch_partners(window);
+    note_standing(window);
     if (window.deposed_at && around_.now - *window.deposed_at >= timing::kHarmless) {
       window.deposed_at.reset();
       review(window);
@@ -115,7 +116,7 @@ void Mirrors::tick() {
 }
 
 void Mirrors::flush() {
-  if (std::exchange(is_review_due_, false) && !is_out_) {
+  if (std::exchange(is_review_due_, false)) {
     for (Window& window : windows_) review(window);
     have_wishes_changed_ = true;
   }
@@ -126,6 +127,8 @@ void Mirrors::flush() {
       window.is_due = false;
       if (window.sender) window.sender->flush();
       if (!window.copy) continue;
+      // Before any answer leaves, or an end that followed it could find nothing to wait for.
+      note_standing(window);
       window.copy->sequencer ? window.copy->sequencer->flush() : window.copy->replica.flush(false);
     }
     const Buffer notes = std::exchange(own_notes_, {});
@@ -135,11 +138,32 @@ void Mirrors::flush() {
   if (std::exchange(have_wishes_changed_, false)) send_wishes();
 }
 
-bool Mirrors::is_unwritten() const {
-  return !is_out_ && std::ranges::any_of(in_use_, [this](Id id) {
-    const Copy* copy = windows_[id].copy.get();
-    return copy != nullptr && (copy->state.is_unwritten() || !copy->replica.is_settled());
-  });
+bool Mirrors::are_holders_gone(const Window& window) const {
+  return std::ranges::all_of(window.placement.holders,
+                             [this](MachineId id) { return is_final(machines_.state(id)); });
+}
+
+// Only its holders knew whether a window that is lost was written, so it counts as not.
+void Mirrors::note_standing(Window& window) {
+  if (!host_.has_folder()) return;
+  Standing now;
+  if (window.placement.fate == Placement::Fate::kLost) {
+    now = {true, true, machines_.is_lowest_live(self_)};
+  } else if (window.copy && window.copy->replica.is_unwritten()) {
+    now = {.is_unwritten = true, .is_told_here = window.copy->replica.is_host()};
+    const WindowState& state = window.copy->state;
+    if (const Time since = state.unwritten_since(); since != window.unwritten_since.first)
+      window.unwritten_since = {since, around_.now - (state.time() - since)};
+  } else {
+    now.is_unwritten = window.is_held() && are_holders_gone(window);  // until a placement says more
+  }
+  if (is_out_) now = {};
+  if (std::exchange(window.standing, now) == now) return;
+  if (!now.is_unwritten) return host_.unwritten().clear(&window);
+  host_.unwritten().note(&window, {.name = window.placement.name,
+                                   .is_mirror = true,
+                                   .is_lost = now.is_lost,
+                                   .is_told_here = now.is_told_here});
 }
 
 void Mirrors::describe(Snapshot& snapshot) const {
@@ -148,9 +172,10 @@ void Mirrors::describe(Snapshot& snapshot) const {
     if (!window.copy || !window.copy->sequencer || is_out_) continue;
     const Placement& now = window.placement;
     WindowState& state = window.copy->state;
-    snapshot.mirrors.push_back({now.name, now.use == number_of(wire::MirrorUse::kQueue),
-                                state.bytes().size(), now.holders, state.describe_lock(),
-                                state.is_unwritten() || !window.copy->replica.is_settled()});
+    snapshot.mirrors.push_back(
+        {now.name, now.use == number_of(wire::MirrorUse::kQueue), state.bytes().size(), now.holders,
+         state.describe_lock(), state.is_unwritten(),
+         state.is_unwritten() ? around_.now - window.unwritten_since.second : 0s});
   }
 }
 

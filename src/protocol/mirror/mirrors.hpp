@@ -44,8 +44,6 @@ class Mirrors final : Post {
   bool is_drained() const;
   // Some window has lost a holder, which has yet to be replaced.
   bool knows_of_repairs() const;
-  // A copy here may have something that the checkpoint folder lacks, so the job must not end.
-  bool is_unwritten() const;
 
  private:
   struct Copy {
@@ -59,6 +57,15 @@ class Mirrors final : Post {
     std::optional<Sequencer> sequencer;
   };
 
+  // What this machine has to say about a window and the checkpoint folder.
+  struct Standing {
+    bool is_unwritten = false;
+    bool is_lost = false;
+    bool is_told_here = false;
+
+    bool operator==(const Standing&) const = default;
+  };
+
   struct Window {
     bool is_held() const { return placement.is_held(); }
     bool is_held_by(MachineId id) const { return std::ranges::count(placement.holders, id) > 0; }
@@ -69,8 +76,12 @@ class Mirrors final : Post {
     bool is_at_risk = false;    // it has lost a copy, which is yet to be made again
     bool may_be_stale = false;  // since placements were lost, its name has not been found lost
     std::uint32_t fence = 0;  // the view without which a machine could serve an old copy, or zeros
-    std::optional<Time> deposed_at;  // as the host, not long ago
-    bool is_due = false;             // for a flush
+    std::optional<Time> deposed_at;   // as the host, not long ago
+    bool is_due = false;              // for a flush
+    bool is_dropped_on_disk = false;  // which decides it
+    Standing standing;                // as the record of unwritten names has it
+    // Of its oldest change that the folder lacks: by the window's time, and by this machine's.
+    std::pair<Time, Time> unwritten_since{Time::min(), {}};
     std::unique_ptr<Sender> sender;
     std::unique_ptr<Copy> copy;
   };
@@ -78,11 +89,12 @@ class Mirrors final : Post {
   struct Call {
     Rank rank = 0;
     wire::MirrorCall asked;
-    std::optional<Id> dropped;      // the window that it found
-    std::optional<Placement> wish;  // but for its holders
+    std::optional<Id> dropped;              // the window that it found
+    std::optional<Placement> wish;          // but for its holders
+    std::optional<std::uint64_t> dropping;  // the number in the catalog whose drop it has asked for
   };
 
-  using Stored = std::map<std::string, ImageId, std::less<>>;
+  using Stored = std::map<std::string, disk::ListedImage, std::less<>>;
 
   std::byte* space_for(MachineId to, const wire::Header& header) override;
 
@@ -90,6 +102,8 @@ class Mirrors final : Post {
   Window* find(Rank target);
   void mark(Window& window);
   void watch_partners(const Window& window);
+  bool are_holders_gone(const Window& window) const;
+  void note_standing(Window& window);
 
   // moves.cpp
   void follow(Window& window, const Placement& next);
@@ -100,6 +114,7 @@ class Mirrors final : Post {
   // Tells of its placement, or else as CheckpointEvent does of copies.
   void announce(const Window& window, std::optional<int> copies = {});
   void review(Window& window);
+  std::optional<Choice::Machines> next_holders(Window& window);
   std::optional<Choice::Machines> review_as_host(Window& window);
 
   // calls.cpp
@@ -110,9 +125,9 @@ class Mirrors final : Post {
   void answer(const Call& call, wire::MirrorOutcome outcome, Rank target = 0);
   wire::MirrorOutcome report(const disk::FileError& error);
   void list_folder();
-  void look_on_disk(const Call& call);
   void list_tasks(const Call& call, wire::MirrorUse use);
-  void finish_drop(const Call& call, const Window& dropped);
+  bool drop_on_disk(Call& call, const Window* window);
+  void ask_for_drop(const std::string& name, std::uint64_t number);
   void send_wishes();
 
   const Directory& directory_;
@@ -133,7 +148,8 @@ class Mirrors final : Post {
   std::set<Id> in_use_;                             // with a sender or a copy
   std::map<Rank, std::set<Id>> used_by_;
   std::vector<Call> calls_;
-  std::optional<Stored> stored_;  // by earlier jobs
+  std::optional<Stored> stored_;              // by earlier jobs
+  std::set<std::string> stored_and_dropped_;  // of those, by this machine
   bool is_listing_ = false;
 
   std::vector<Id> due_;

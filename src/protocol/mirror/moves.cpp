@@ -10,6 +10,11 @@ void Mirrors::machine_changed(MachineId machine, MachineState state) {
   machines_.set_state(machine, state);
   is_out_ |= state == MachineState::kCutOff || (machine == self_ && is_final(state));
   is_review_due_ = true;
+  if (!is_final(state) || is_out_) return;
+  for (const Id id : in_use_) {
+    Copy* copy = windows_[id].copy.get();
+    if (copy != nullptr && copy->sequencer) copy->sequencer->look_for_drop();
+  }
 }
 
 void Mirrors::health_changed(MachineId machine, const MachineHealth& health) {
@@ -92,6 +97,7 @@ void Mirrors::follow(Window& window, const Placement& next) {
   copy.replica.follow(next, window.reign);
   if (is_new_reign && copy.replica.is_host()) {
     copy.sequencer.emplace(around_, copy.replica, copy.state, window.id, window.reign, next);
+    if (!old.holders.empty()) copy.sequencer->look_for_drop();
   }
 }
 
@@ -119,6 +125,7 @@ void Mirrors::make_copy(Window& window) {
 void Mirrors::drop_copy(Window& window) {
   window.copy.reset();
   if (!window.sender) in_use_.erase(window.id);
+  note_standing(window);
 }
 
 void Mirrors::announce(const Window& window, std::optional<int> copies) {
@@ -131,7 +138,28 @@ void Mirrors::announce(const Window& window, std::optional<int> copies) {
 
 void Mirrors::review(Window& window) {
   have_wishes_changed_ |= wishes_.erase(window.id) > 0;
-  if (!window.is_held() || is_out_) return;
+  note_standing(window);
+  if (is_out_) return;
+  const Placement& now = window.placement;
+  const Sequencer* sequencer =
+      window.copy && window.copy->sequencer ? &*window.copy->sequencer : nullptr;
+  window.is_dropped_on_disk |= sequencer != nullptr && sequencer->is_dropped();
+  const std::optional<Choice::Machines> next =
+      window.is_held() ? next_holders(window) : std::nullopt;
+  if (window.is_dropped_on_disk && now.fate != Fate::kDropped) {
+    wishes_[window.id] = {now.name, now.version + 1, Fate::kDropped};
+  } else if (next) {
+    const bool is_unreadable = sequencer != nullptr && sequencer->is_unreadable();
+    const Fate fate = !next->empty()  ? Fate::kHeld
+                      : is_unreadable ? Fate::kUnreadable
+                                      : Fate::kLost;
+    wishes_[window.id] = {now.name, now.version + 1, fate, now.use, *next};
+  }
+  have_wishes_changed_ |= wishes_.contains(window.id);
+}
+
+// Those that this machine wishes for, if the window needs a new placement.
+std::optional<Choice::Machines> Mirrors::next_holders(Window& window) {
   const Placement& now = window.placement;
   const auto is_gone = [&](MachineId id) { return is_final(machines_.state(id)); };
   std::optional<Choice::Machines> next;
@@ -146,19 +174,12 @@ void Mirrors::review(Window& window) {
     // Two that cannot reach each other would take turns, and neither have time to make a copy.
     const bool defers = window.deposed_at && !is_gone(now.holders.front());
     if (live.front() == self_ && !defers) next = machines_.next_holders(now, live);
-  } else if (std::ranges::all_of(now.holders, is_gone) &&
-             (window.sender || machines_.is_lowest_live(self_))) {
+  } else if (are_holders_gone(window) && (window.sender || machines_.is_lowest_live(self_))) {
     next.emplace();  // unless a placement that has yet to come here says otherwise
   }
-  if (!next) return;
-  const bool is_unreadable =
-      window.copy && window.copy->sequencer && window.copy->sequencer->is_unreadable();
-  const Fate fate = !next->empty() ? Fate::kHeld : is_unreadable ? Fate::kUnreadable : Fate::kLost;
-  wishes_[window.id] = {now.name, now.version + 1, fate, now.use, *next};
-  have_wishes_changed_ = true;
+  return next;
 }
 
-// Returns the holders that it wishes for, if it needs a new placement.
 std::optional<Choice::Machines> Mirrors::review_as_host(Window& window) {
   const Placement& now = window.placement;
   Replica& replica = window.copy->replica;

@@ -43,6 +43,7 @@ struct Append {
   Reign made_in = 0;
   Reign last_made_in = 0;  // of the batch before
   Index committed = 0;
+  std::uint64_t is_unwritten = 0;  // the host's state, which has this batch
 };
 
 // From the host, when no Append has followed a commit.

@@ -102,6 +102,7 @@ void Replica::take(const Append& append, Bytes entries) {
                       log_.emplace_back(Batch{append.made_in}).entries.extend(entries.size()));
   }
   answer_->through = index;
+  if (index == last()) is_log_unwritten_ = append.is_unwritten != 0;
   if (append.made_in == reign_) learn_of_commit(std::min(append.committed, index));
 }
 
@@ -221,8 +222,9 @@ void Replica::send(MachineId to, Follower& follower) {
   while (follower.sent < std::min(last(), std::max(follower.held, base_) + kNotesUnderWay)) {
     const Index index = ++follower.sent;
     follower.told = std::min(committed_, index);
-    const Append append{reign_,          follower.stint,      index,
-                        reign_of(index), reign_of(index - 1), committed_};
+    const Append append{
+        reign_,     follower.stint,       index, reign_of(index), reign_of(index - 1),
+        committed_, state_.is_unwritten()};
     post_.send(to, id_, append, batch(index).entries.view());
   }
 }

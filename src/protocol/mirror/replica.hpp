@@ -29,6 +29,8 @@ class Replica {
     virtual void renew() = 0;
     virtual void write_snapshot(Buffer& snapshot) = 0;
     virtual void read_snapshot(Bytes snapshot) = 0;
+    // It has something that belongs on a disk, and is not there.
+    virtual bool is_unwritten() const = 0;
 
    protected:
     ~State() = default;
@@ -44,8 +46,10 @@ class Replica {
   // Sends what is due. Unless `is_awaited`, a batch that is not full stays open.
   void flush(bool is_awaited);
 
-  // Its state has all of its log, and that is known to be committed.
-  bool is_settled() const { return committed_ >= last() && open_.empty(); }
+  // Of its state, with any batches that it has yet to apply.
+  bool is_unwritten() const {
+    return state_.is_unwritten() || (applied_ < last() && is_log_unwritten_);
+  }
 
   // The rest is for the host.
   // Returns the entry's batch.
@@ -114,6 +118,7 @@ class Replica {
   std::deque<Batch> log_;
   Index applied_ = 0;
   Index committed_ = 0;
+  bool is_log_unwritten_ = false;  // as the last Append said
 
   Buffer arriving_;  // a snapshot. The old state stays until it is whole
   std::optional<Held> answer_;

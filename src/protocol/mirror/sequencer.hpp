@@ -33,6 +33,10 @@ class Sequencer final : WindowState::Listener {
   void flush();
   // An earlier job has left an image that cannot be read, so the window is lost.
   bool is_unreadable() const { return is_unreadable_; }
+  // The catalog lists its drop, whose caller may not have lived to finish that.
+  bool is_dropped() const { return is_dropped_; }
+  // Asks the catalog whether it does.
+  void look_for_drop();
 
  private:
   // What one machine may be told, and has been.
@@ -59,7 +63,7 @@ class Sequencer final : WindowState::Listener {
     Index batch = 0;
     bool is_last = false;  // of the job
     bool has_begun = false;
-    std::shared_ptr<Buffer> image;  // null if the last one will do
+    std::shared_ptr<Buffer> image;  // null if the last one will do, and once it has begun
   };
 
   void session_changed(MachineId machine, bool has_answers) override;
@@ -74,7 +78,10 @@ class Sequencer final : WindowState::Listener {
   // writing.cpp
   void read_image();
   void follow_writes();
-  void end_write(const disk::FileError* error);
+  void ask_cataloguer(ImageRequest request, CatalogResult then);
+  void catalog_write(ImageRequest::Verb verb, std::uint64_t bytes);
+  void end_write(wire::MirrorOutcome outcome);
+  void log_write(wire::MirrorOutcome outcome);
   void on_disk(DiskTask task, DiskResult then);
 
   const Surroundings& around_;
@@ -99,6 +106,7 @@ class Sequencer final : WindowState::Listener {
 
   std::vector<std::pair<MachineId, std::vector<std::byte>>> early_;  // requests, before the image
   bool is_unreadable_ = false;
+  bool is_dropped_ = false;
   Time write_at_;
   std::optional<Write> write_;
   bool has_failed_to_write_ = false;

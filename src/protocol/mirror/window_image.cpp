@@ -8,7 +8,12 @@
 
 namespace tidelock::protocol::mirror {
 
+void WindowState::note_change() {
+  if (changes_++ == changes_written_) unwritten_since_ = time_;
+}
+
 void WindowState::keep_old_bytes(std::span<const Run> runs) {
+  note_change();
   const Epoch* holder = server_->sole_holder(target_, kContext);
   if (holder == nullptr || !holder->writer.last_is_open) {
     undo_.owner =
@@ -48,20 +53,26 @@ Buffer WindowState::make_image(std::string_view name) {
 
 // Its host has checked it, and has let no request in.
 void WindowState::load_image() {
+  storage_.awaits_image = false;
   const Buffer file = std::exchange(incoming_, {});
+  if (file.empty()) return note_change();  // it has been dropped meanwhile
   const Image image = Image::decode(file.view(), "");
   bytes_.grow(image.size);
   for (const auto& [offset, bytes] : image.extents) std::ranges::copy(bytes, &bytes_.all()[offset]);
   start_server();
   for (const KeptReport& report : image.reports) server_->take_report(target_, kContext, report);
-  storage_.awaits_image = false;
 }
 
 void WindowState::note_written(const Written& written) {
-  if (written.settles != 0) changes_written_ = written.changes;
+  if (written.effect == Written::Effect::kUndoes) note_change();
+  if (written.effect == Written::Effect::kSettles) {
+    if (std::exchange(changes_written_, written.changes) != written.changes)
+      unwritten_since_ = written.time;
+    last_image_ = written.serial;
+  }
   for (std::uint32_t left = written.syncs; left > 0; --left, syncs_.erase(syncs_.begin())) {
     const auto [rank, call] = syncs_.front();
-    wire::put(answer(wire::header_for<wire::MirrorResult>(target_, rank)),
+    wire::put(send(wire::header_for<wire::MirrorResult>(target_, rank)),
               wire::MirrorResult{call, written.outcome});
   }
 }

@@ -6,6 +6,7 @@ using wire::Kind;
 
 WindowState::WindowState(Rank target, Time hold_limit, Storage storage)
     : target_(target), hold_limit_(hold_limit), storage_(storage) {
+  if (!storage.awaits_image) note_change();
   start_server();
 }
 
@@ -13,6 +14,16 @@ void WindowState::apply(Bytes bytes) {
   const Entry entry = wire::take<Entry>(bytes).value();
   invariant(entry.answered == answered_, "every copy of a mirrored window gives the same answers");
   time_ = entry.time;
+  if (!storage_.has_folder || storage_.awaits_image) return act_on(entry, bytes);
+  // Writes count by themselves. An answer can save them, or end an update that would be reported.
+  const Server::Legacy before = server_->legacy(target_, kContext);
+  act_on(entry, bytes);
+  const bool has_answered = answered_ != entry.answered && entry.what != Entry::What::kWritten;
+  if (server_->legacy(target_, kContext) != before || (before.has_updates && has_answered))
+    note_change();
+}
+
+void WindowState::act_on(const Entry& entry, Bytes bytes) {
   const auto rank = static_cast<Rank>(entry.rank);
   switch (entry.what) {
     case Entry::What::kTick:
@@ -99,6 +110,7 @@ void WindowState::take_request(MachineId machine, const wire::Record& record) {
       query && query->topic == wire::Topic::kGeometry && query->address > bytes_.size()) {
     finish_work();
     bytes_.grow(query->address);
+    note_change();
     renew();
   }
   server_->handle(record, {.delivery = deliveries_, .source = Source{machine} + 1});
@@ -117,11 +129,6 @@ void WindowState::lose_machine(MachineId machine, Cause cause) {
 }
 
 std::byte* WindowState::send(const wire::Header& header) {
-  ++changes_;
-  return answer(header);
-}
-
-std::byte* WindowState::answer(const wire::Header& header) {
   const std::size_t bytes = wire::record_bytes(header.body_bytes);
   answered_ += bytes;
   const auto user = users_.find(header.destination);
@@ -144,7 +151,6 @@ Time WindowState::wanted_at(Rank origin, Time needed) {
 void WindowState::depend_on(Rank origin) { wanted_at(origin, time_ - timing::kProbeEvery); }
 
 void WindowState::lock_event(const LockEvent& event) {
-  ++changes_;
   if (listener != nullptr) listener->lock_event(event);
 }
 
@@ -173,7 +179,8 @@ void WindowState::renew() {
 }
 
 void WindowState::archive(Archive& io) {
-  io(time_, answered_, deliveries_, storage_, changes_, changes_written_);
+  io(time_, answered_, deliveries_, storage_, changes_, changes_written_, unwritten_since_,
+     last_image_);
   io.array(incoming_);
   io.array(syncs_);
   io.map(users_, [&](User& user) { io(user); });

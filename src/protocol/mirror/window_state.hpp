@@ -35,12 +35,20 @@ struct Entry {
   std::uint64_t answered = 0;  // as in WindowState, to show a copy that has gone astray
 };
 
-// The end of an attempt to write an image.
+// The end of an attempt to write an image, or of a look at the last one.
 struct Written {
-  std::uint64_t changes = 0;  // these two as they were when it was taken
+  enum class Effect : std::uint64_t {
+    kNone,
+    kSettles,  // those changes need no other attempt
+    kUndoes,   // the last image may be gone
+  };
+
+  std::uint64_t changes = 0;  // these three as they were when it began
+  Time time{};
   std::uint32_t syncs = 0;
   wire::MirrorOutcome outcome{};
-  std::uint64_t settles = 0;  // those changes need no other attempt
+  Effect effect{};
+  std::uint64_t serial = 0;  // of the image that is listed now
 };
 
 class WindowState final : public Replica::State, Server::Host {
@@ -92,7 +100,9 @@ class WindowState final : public Replica::State, Server::Host {
   TargetSnapshot describe_lock();
   bool awaits_image() const { return storage_.awaits_image; }
   std::uint64_t changes() const { return changes_; }
-  bool is_unwritten() const { return storage_.has_folder && changes_ != changes_written_; }
+  bool is_unwritten() const override { return storage_.has_folder && changes_ != changes_written_; }
+  Time unwritten_since() const { return unwritten_since_; }
+  std::uint64_t last_image() const { return last_image_; }  // its serial; 0 for an earlier job's
   std::uint32_t syncs() const { return static_cast<std::uint32_t>(syncs_.size()); }  // that wait
   Buffer make_image(std::string_view name);
 
@@ -120,15 +130,16 @@ class WindowState final : public Replica::State, Server::Host {
   bool leased(Rank /*origin*/) override { return true; }  // no request is ever given up
   Aliases& aliases() override { return no_aliases_; }
 
+  void act_on(const Entry& entry, Bytes bytes);
   void take_requests(MachineId machine, const Requests& requests, Bytes records);
   void take_request(MachineId machine, const wire::Record& record);
   void lose_machine(MachineId machine, Cause cause);
   void finish_work();
-  std::byte* answer(const wire::Header& header);
   void start_server();
   void archive(Archive& io);
 
   // window_image.cpp
+  void note_change();
   void keep_old_bytes(std::span<const Run> runs);
   void load_image();
   void note_written(const Written& written);
@@ -143,8 +154,10 @@ class WindowState final : public Replica::State, Server::Host {
 
   Storage storage_;
   Buffer incoming_;            // an image
-  std::uint64_t changes_ = 0;  // answers and reclaims, without which no write is saved or reported
+  std::uint64_t changes_ = 0;  // after which an image might differ
   std::uint64_t changes_written_ = 0;
+  Time unwritten_since_{};
+  std::uint64_t last_image_ = 0;
   std::vector<Sync> syncs_;
   Undo undo_;  // no answer depends on it, so a snapshot leaves it out
 

@@ -103,16 +103,29 @@ const Epoch* Server::sole_holder(Rank rank, ContextId window) {
   return lock.holding() == 1 ? &lock.holders().front() : nullptr;
 }
 
-// A flush that has been answered counts as saved. An exclusive holder that has saved something may
-// be in the middle of an update, so it leaves a report even without ranges.
+// An exclusive holder that has saved something may be in the middle of an update, so it leaves a
+// report even without ranges.
+static bool would_leave_report(const Epoch& holder) {
+  return holder.writer.first != 0 ||
+         (holder.exclusive() && holder.applied && holder.writer.acknowledged != 0);
+}
+
+Server::Legacy Server::legacy(Rank rank, ContextId window) {
+  Target& target = *find_target(rank, window);
+  Legacy legacy{target.ledger.reports().size(), target.ledger.newest()};
+  for (const Epoch& holder : target.lock.holders())
+    legacy.has_updates |= would_leave_report(holder);
+  return legacy;
+}
+
+// A flush that has been answered counts as saved.
 std::vector<KeptReport> Server::last_reports(Rank rank, ContextId window, bool is_undone) {
   Target& target = *find_target(rank, window);
   Ledger& ledger = target.ledger;
   for (Epoch& holder : target.lock.holders()) {
     is_undone ? ledger.save(holder.writer)
               : ledger.confirm(holder.writer, holder.writer.acknowledged);
-    if (holder.writer.first != 0 ||
-        (holder.exclusive() && holder.applied && holder.writer.acknowledged != 0))
+    if (would_leave_report(holder))
       ledger.file(holder.writer, holder.origin, Cause::kFailed, false, allowance_);
   }
   std::vector<KeptReport> kept;

@@ -123,6 +123,15 @@ class Server {
   // The target's reports, and those that its holders' deaths would leave. `is_undone` says that
   // its sole holder's unsaved writes have been rolled back. The server is of no use afterwards.
   std::vector<KeptReport> last_reports(Rank rank, ContextId window, bool is_undone);
+  // Besides the target's bytes, those reports change only with this, or while it `has_updates`.
+  struct Legacy {
+    std::size_t reports = 0;
+    wire::ReportId newest = 0;
+    bool has_updates = false;  // whose holders' deaths would leave more
+
+    bool operator==(const Legacy&) const = default;
+  };
+  Legacy legacy(Rank rank, ContextId window);
   void take_report(Rank rank, ContextId window, const KeptReport& report);
 
  private:
