@@ -284,7 +284,8 @@ def _handle(owner: "MPI.Comm | MPI.Datatype") -> ctypes.c_void_p:
 
 def _bytes_of(array: Any) -> "tuple[memoryview, ctypes.c_void_p]":
     view = memoryview(array)
-    if view.readonly or not view.contiguous or "O" in view.format:
+    types = "".join(view.format.split(":")[::2])  # the names of fields stand between colons
+    if view.readonly or not view.contiguous or "O" in types:
         raise ValueError("the array must be writable and contiguous, and hold no Python objects")
     return view, ctypes.c_void_p(MPI.Get_address(array))
 

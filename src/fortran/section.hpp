@@ -25,7 +25,9 @@ template <class Count>
 class Section {
  public:
   Section(const Array* array, Count count, MPI_Datatype datatype)
-      : strided_(count > 0 && !array->contiguous()), count_(count), datatype_(datatype) {
+      : strided_(count > 0 && datatype != MPI_DATATYPE_NULL && !array->contiguous()),
+        count_(count),
+        datatype_(datatype) {
     if (strided_) whole_ = strided_datatype(array, count, datatype);
   }
   ~Section() {

@@ -47,10 +47,22 @@ std::int64_t machine_memory() {
 std::vector<ControlGroup> limiting_groups() {
   std::vector<ControlGroup> groups;
   for (const auto& [folder, unified] : folders_above(getpid(), "memory")) {
-    std::ifstream file(folder / (unified ? "memory.max" : "memory.limit_in_bytes"));
-    if (std::int64_t limit = 0; file >> limit && limit < machine_memory()) {
-      groups.push_back({limit, folder / (unified ? "memory.current" : "memory.usage_in_bytes"),
-                        unified ? "inactive_file" : "total_inactive_file"});
+    const auto bound = [&folder = folder](const char* name) {
+      std::int64_t bytes = 0;
+      return std::ifstream(folder / name) >> bytes ? std::min(bytes, machine_memory())
+                                                   : machine_memory();
+    };
+    const std::int64_t limit = bound(unified ? "memory.max" : "memory.limit_in_bytes");
+    const std::int64_t ceiling = std::min(limit, bound("memory.high"));
+    if (ceiling == machine_memory()) continue;
+    if (unified) {
+      groups.push_back(
+          {limit, ceiling, folder / "memory.current", {"inactive_file", "active_file"}});
+    } else {
+      groups.push_back({limit,
+                        ceiling,
+                        folder / "memory.usage_in_bytes",
+                        {"total_inactive_file", "total_active_file"}});
     }
   }
   return groups;

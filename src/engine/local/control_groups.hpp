@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -12,9 +13,10 @@
 namespace tidelock::engine {
 
 struct ControlGroup {
-  std::int64_t limit;
+  std::int64_t limit;    // above which the kernel kills
+  std::int64_t ceiling;  // above which it kills, or slows down whoever allocates
   std::filesystem::path usage;
-  std::string_view cache;  // in memory.stat: what the kernel would rather drop
+  std::array<std::string_view, 2> caches;  // in memory.stat: what it would rather drop
 };
 
 // The machine's memory, without swap.

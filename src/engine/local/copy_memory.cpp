@@ -86,10 +86,12 @@ std::byte* map_huge_page() {
 bool has_room_for(std::int64_t bytes) {
   static const std::vector<ControlGroup> groups = limiting_groups();
   const auto fits = [&](const ControlGroup& group) {
-    const std::int64_t room = group.limit - number_in(group.usage).value_or(0);
-    return bytes <= room ||
-           bytes <=
-               room + number_in(group.usage.parent_path() / "memory.stat", group.cache).value_or(0);
+    std::int64_t room = group.ceiling - number_in(group.usage).value_or(0);
+    for (const std::string_view cache : group.caches) {
+      if (bytes > room)
+        room += number_in(group.usage.parent_path() / "memory.stat", cache).value_or(0);
+    }
+    return bytes <= room;
   };
   const auto available = number_in("/proc/meminfo", "MemAvailable:");
   return (!available || bytes <= *available * 1024) && std::ranges::all_of(groups, fits);

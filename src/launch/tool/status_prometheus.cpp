@@ -11,10 +11,20 @@
 namespace tidelock::launch {
 namespace {
 
+// The format has three escapes, and takes any other character as it is.
+std::string label_value(const Json& text) {
+  std::string value = "\"";
+  for (const char each : text.get<std::string>()) {
+    if (each == '"' || each == '\\' || each == '\n') value += '\\';
+    value += each == '\n' ? 'n' : each;
+  }
+  return value + '"';
+}
+
 // The format wants each metric's samples together, whatever the order in which they are found.
 class Metrics {
  public:
-  explicit Metrics(const Json& job) : job_label_("job_id=" + to_text(job)) {}
+  explicit Metrics(const Json& job) : job_label_("job_id=" + label_value(job)) {}
 
   void add(const std::string& name, std::string_view help, const std::string& labels,
            const Json& value) {
@@ -46,25 +56,25 @@ void add_by_kind(Metrics& metrics, const std::string& name, std::string_view hel
 void add_time(Metrics& metrics, const Json& status) {
   const Json& progress = status.at("progress");
   metrics.add("progress", "1 for whether the job gets on: yes, partly or no.",
-              ",state=" + to_text(progress.at("state")), 1);
+              ",state=" + label_value(progress.at("state")), 1);
   metrics.add("steps_per_second", "Steps that programs offered, over the last 10 s.", "",
               progress.at("steps_per_second"));
   add_by_kind(metrics, "time_share", "Of all ranks' time in the last 10 s.", "",
               status.at("shares"));
   for (const Json& group : status.at("groups")) {
     add_by_kind(metrics, "group_time_share", "Of a team's or member's time in the last 10 s.",
-                ",group=" + to_text(group.at("name")), group.at("shares"));
+                ",group=" + label_value(group.at("name")), group.at("shares"));
   }
   for (const Json& holdup : status.at("held_up_by")) {
-    std::string labels = ",cause=" + to_text(holdup.at("cause"));
-    if (!holdup.at("host").is_null()) labels += ",host=" + to_text(holdup["host"]);
+    std::string labels = ",cause=" + label_value(holdup.at("cause"));
+    if (!holdup.at("host").is_null()) labels += ",host=" + label_value(holdup["host"]);
     if (!holdup.at("rank").is_null()) labels += formatted(",rank=\"{}\"", to_text(holdup["rank"]));
     metrics.add("held_up_share", "The share of the others' time that a cause costs them.", labels,
                 holdup.at("share"));
   }
   for (const auto& [where, cost] : status.at("loss_cost").items()) {
     if (cost.is_null()) continue;
-    const std::string label = ",where=" + to_text(where);
+    const std::string label = ",where=" + label_value(where);
     metrics.add("unsaved_seconds", "The most work that any ranks have done since a save.", label,
                 cost.at("seconds"));
     if (!cost.at("steps").is_null())
@@ -73,14 +83,14 @@ void add_time(Metrics& metrics, const Json& status) {
 }
 
 void add_machine(Metrics& metrics, const Json& machine) {
-  const std::string host = ",host=" + to_text(machine.at("name"));
+  const std::string host = ",host=" + label_value(machine.at("name"));
   metrics.add("machine_state", "1 for the state that each machine is in.",
-              host + ",state=" + to_text(machine.at("state")), 1);
+              host + ",state=" + label_value(machine.at("state")), 1);
   metrics.add("machine_health", "1 for each machine's health: good, slow or draining.",
-              host + ",health=" + to_text(machine.at("health")), 1);
+              host + ",health=" + label_value(machine.at("health")), 1);
   if (machine.contains("slow")) {
     metrics.add("machine_slow", "1 for the cause of each slow machine.",
-                host + ",cause=" + to_text(machine["slow"].at("cause")), 1);
+                host + ",cause=" + label_value(machine["slow"].at("cause")), 1);
   }
   if (!machine.at("answered")) return;
   if (machine.contains("spent")) {
@@ -97,8 +107,8 @@ void add_machine(Metrics& metrics, const Json& machine) {
 }
 
 void add_lock(Metrics& metrics, const Json& lock) {
-  const std::string place =
-      formatted(",window={},target=\"{}\"", to_text(lock.at("window")), to_text(lock.at("target")));
+  const std::string place = formatted(",window={},target=\"{}\"", label_value(lock.at("window")),
+                                      to_text(lock.at("target")));
   const auto longest = [](const Json& users) {
     double seconds = 0;
     for (const Json& user : users) seconds = std::max<double>(seconds, user.at("seconds"));
@@ -114,7 +124,7 @@ void add_lock(Metrics& metrics, const Json& lock) {
 }
 
 void add_checkpoint(Metrics& metrics, const Json& checkpoint) {
-  const std::string name = ",name=" + to_text(checkpoint.at("name"));
+  const std::string name = ",name=" + label_value(checkpoint.at("name"));
   metrics.add("checkpoint_step", "The step that it saved.", name, checkpoint.at("step"));
   metrics.add("checkpoint_copies", "2, 1, or 0 once it is lost.", name, checkpoint.at("copies"));
   metrics.add("checkpoint_age_seconds", "Time since it was saved.", name, checkpoint.at("seconds"));
@@ -126,7 +136,7 @@ void add_checkpoint(Metrics& metrics, const Json& checkpoint) {
 }
 
 void add_queue(Metrics& metrics, const Json& queue) {
-  const std::string name = ",name=" + to_text(queue.at("name"));
+  const std::string name = ",name=" + label_value(queue.at("name"));
   metrics.add("queue_tasks", "All its tasks.", name, queue.at("tasks"));
   metrics.add("queue_tasks_done", "Those that have a result.", name, queue.at("done"));
   metrics.add("queue_tasks_begun", "Those that were handed out, and have none.", name,

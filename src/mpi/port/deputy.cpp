@@ -1,5 +1,6 @@
 #include "mpi/port/deputy.hpp"
 
+#include <link.h>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -57,11 +58,32 @@ void* run(void* /*unused*/) {
   }
 }
 
+// The C library takes a thread's copy of the program's thread-local data out of its stack.
+std::size_t thread_local_bytes() {
+  std::size_t bytes = 0;
+  const auto add = [](dl_phdr_info* module, std::size_t /*size*/, void* sum) {
+    for (const auto& segment : std::span(module->dlpi_phdr, module->dlpi_phnum)) {
+      if (segment.p_type == PT_TLS)
+        *static_cast<std::size_t*>(sum) += segment.p_memsz + segment.p_align;
+    }
+    return 0;
+  };
+  dl_iterate_phdr(add, &bytes);
+  return bytes;
+}
+
 // Without one, transfers go on in the program's calls. Its signals are for the program's threads.
 void start_thread() {
   const FaultShield shield;  // whose mask the thread inherits, and whose handlers stay
   pthread_t thread{};
-  has_thread = pthread_create(&thread, nullptr, run, nullptr) == 0;
+  pthread_attr_t attributes{};
+  pthread_attr_init(&attributes);
+  static const std::size_t taken = thread_local_bytes();
+  std::size_t stack = 0;
+  pthread_attr_getstacksize(&attributes, &stack);
+  pthread_attr_setstacksize(&attributes, stack + taken);
+  has_thread = pthread_create(&thread, &attributes, run, nullptr) == 0;
+  pthread_attr_destroy(&attributes);
   has_thread ? void(pthread_detach(thread)) : void(has_work = nullptr);
 }
 

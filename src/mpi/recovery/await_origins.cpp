@@ -2,6 +2,7 @@
 #include <mpi-ext.h>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/port/news.hpp"
@@ -72,6 +73,7 @@ void Win_await_origins(MPI_Win win, int count, const int* origins, MPI_Count* ev
   port::await_grants();
   port::poll();
   port::Waiting waiting;
+  message::FinalizeProbe finalize_probe;
   const Time began = read_clock();
   for (Time nudge_due = began + rma::Access::kFirstNudge;;) {
     const Rank cut_off = message::first_cut_off(*comm->group).value_or(message::kAnyPeer);
@@ -95,13 +97,18 @@ void Win_await_origins(MPI_Win win, int count, const int* origins, MPI_Count* ev
     Time due = nudge_due;
     for (const rma::Access* access : unlocks.unanswered) access->nudge(due = nudge_due);
     nudge_due = due;
-    waiting.note([&] {
-      port::Awaited awaited;
+    const auto awaited = [&] {
+      port::Awaited those;
       for (const Rank rank : ranks) {
-        if ((silent & bit_of(rank)) != 0) awaited.ranks.push_back(rank);
+        if ((silent & bit_of(rank)) != 0) those.ranks.push_back(rank);
       }
-      return awaited;
-    });
+      return those;
+    };
+    waiting.note(awaited);
+    if (finalize_probe.is_due()) {
+      if (const auto rank = finalize_probe.finalized_peer(awaited()))
+        throw message::absence_of(*rank);
+    }
     if (!unlocks.unanswered.empty() && rma::keeps_others_waiting()) {
       port::wait();
     } else {
