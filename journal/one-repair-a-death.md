@@ -35,3 +35,5 @@ The tester's case has ten machines, and would not have shown it. It came from re
 | Ordinary | 31.7 s | 0.6 s | 1 |
 
 The manual now recommends the loop of that case for a mirrored counter. It drew 30,000 tickets a second there before the deaths.
+
+With 3,840 ranks in 240 teams on 30 private hosts, 2 ms apart, every rank drew tickets from a mirrored window without a rest, and 30 died with the lock. The longest wait was 3.4 s, there were 44 refusals, and none of 1,555,379 tickets was given twice or out of order. That is one run, on 20 busy cores of one host. The figure before, 15 s and rising, is from 500 real machines, where this has not been repeated.
