@@ -135,6 +135,28 @@ class Loop final : public Engine, Machine::Host {
   void note_replaced(MachineId machine) override { machine_.note_replaced(machine); }
   const Key& run_name() const override { return run_name_; }
   protocol::checkpoint::Pacer& pacer() override { return machine_.pacer(); }
+  void note_sigterm() override { machine_.note_sigterm(); }
+  void order_stop(protocol::StopCause cause) override { machine_.order_stop(cause); }
+  void finish_stop_stage(protocol::StopStage stage) override { machine_.finish_stop_stage(stage); }
+  protocol::StopState stop_state() override {
+    return machine_.ask_membership(std::mem_fn(&protocol::Membership::stop_state));
+  }
+  bool world_saves(WorldId id) override {
+    return machine_.ask_membership([id](const auto& all) { return all.world_saves(id); });
+  }
+  bool may_have_copies() override {
+    return machine_.ask_membership(std::mem_fn(&protocol::Membership::may_have_copies));
+  }
+  bool has_finalized(WorldId id) const override { return machine_.has_finalized(id); }
+  void note_savers() override { arena_.page().has_savers = true; }
+  void seal_ranks() override { arena_.page().is_sealed = true; }
+  void note_spared(Rank rank, bool is_spared) override {
+    if (RankPort* port = ports_.find(rank)) port->note_spared(is_spared);
+  }
+  bool is_idle(Rank rank) override { return ports_.find(rank) == nullptr || local(rank).is_idle(); }
+  bool has_ignored_sigterm(Rank rank) override {
+    return ports_.find(rank) != nullptr && local(rank).has_ignored_sigterm();
+  }
   void note_saving_to_stop(bool is_saving) override { arena_.page().is_saving_to_stop = is_saving; }
   std::size_t ranks_in_sigterm() override { return arena_.page().ranks_in_sigterm; }
   protocol::Snapshot snapshot() override { return machine_.snapshot(); }

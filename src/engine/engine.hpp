@@ -14,6 +14,7 @@
 #include "protocol/attempt_host.hpp"
 #include "protocol/checkpoint/host.hpp"
 #include "protocol/observation.hpp"
+#include "protocol/stop_state.hpp"
 #include "wire/time_account.hpp"
 #include "wire/traffic.hpp"
 #include "wire/wait_notice.hpp"
@@ -83,6 +84,20 @@ class Engine {
   virtual const Key& run_name() const = 0;            // see Session
 
   virtual protocol::checkpoint::Pacer& pacer() = 0;
+  // See protocol::Membership for these six.
+  virtual void note_sigterm() = 0;
+  virtual void order_stop(protocol::StopCause cause) = 0;
+  virtual void finish_stop_stage(protocol::StopStage stage) = 0;
+  virtual protocol::StopState stop_state() = 0;
+  virtual bool world_saves(WorldId world) = 0;
+  virtual bool may_have_copies() = 0;
+  virtual bool has_finalized(WorldId world) const = 0;  // every rank of one that runs here
+  // See wire::MachinePage and wire::Mailbox for these five.
+  virtual void note_savers() = 0;
+  virtual void seal_ranks() = 0;
+  virtual void note_spared(Rank rank, bool is_spared) = 0;
+  virtual bool has_ignored_sigterm(Rank rank) = 0;
+  virtual bool is_idle(Rank rank) = 0;
   // Ranks that make State or Queue calls then ignore SIGTERM, and take no more tasks.
   virtual void note_saving_to_stop(bool is_saving) = 0;
   virtual std::size_t ranks_in_sigterm() = 0;  // that wait a moment for that

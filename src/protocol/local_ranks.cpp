@@ -132,6 +132,12 @@ void Machine::each_local(const std::function<void(LocalRank&)>& action) {
 void Machine::note(LocalRank& rank, wire::Milestone milestone) {
   if (milestone == wire::Milestone::kProgressed) return note_progress(rank.rank);
   LocalWorld& world = world_of(rank.rank);
+  if (milestone == wire::Milestone::kSaves) {
+    for (LocalWorld* each : {&world, &worlds_.at(kFirstWorld)}) {
+      if (!std::exchange(each->progress.has_savers, true)) announce_progress(*each);
+    }
+    return;
+  }
   LocalProgress& progress = world.progress;
   bool& flag = milestone == wire::Milestone::kTolerant        ? progress.tolerant
                : milestone == wire::Milestone::kWindowHandler ? progress.window_handler

@@ -151,6 +151,11 @@ class Machine : Membership::Host,
   void doom_attempt(WorldId id, const AttemptResult& why = {});
   void doubt_attempt(WorldId id, const std::string& why);
   void step_ended(WorldId id, const Verdict& verdict);
+  // See cluster::Stop for these three.
+  void note_sigterm() { tell_membership(&Membership::note_sigterm); }
+  void order_stop(StopCause cause) { tell_membership(&Membership::order_stop, cause); }
+  void finish_stop_stage(StopStage it) { tell_membership(&Membership::finish_stop_stage, it); }
+  bool has_finalized(WorldId id) const { return worlds_.at(id).all_finalized; }  // all its ranks
   // The job is being stopped, so it ends with the attempts that run.
   void stop_teams();
   // Whether the team has been asked to save, so that it can start again elsewhere.
@@ -264,6 +269,7 @@ class Machine : Membership::Host,
   void advance_clock();
   bool is_patient();
 
+  bool has_folder() override { return host_.disk() != nullptr; }
   void send_datagram(MachineId to, Bytes payload) override;
   void machine_changed(MachineId machine, MachineState state) override;
   void rank_failed(const RankEnd& end) override;

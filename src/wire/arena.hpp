@@ -34,7 +34,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 28;
+inline constexpr std::uint32_t kArenaVersion = 29;
 
 // Offsets in the arena.
 struct Heaps {
@@ -81,6 +81,8 @@ struct MachinePage {
   std::uint32_t folder_job;  // the job's number in its checkpoint folder, or 0 without one
   std::atomic<bool> is_saving_to_stop;          // see launch::LastSaves
   std::atomic<std::uint16_t> ranks_in_sigterm;  // that wait for that in their handlers
+  std::atomic<bool> has_savers;                 // the job has, and so may spare any rank
+  std::atomic<bool> is_sealed;                  // no rank may have another save or write confirmed
   std::atomic<std::uint64_t> team_changes;      // counts the writes to the next
   std::uint64_t team_table;                     // the offset of an atomic TeamState for each
   std::int32_t engine_pid;
@@ -160,6 +162,9 @@ struct Mailbox {
   Birth birth;
   ExitRecord exit_record;
   std::atomic<bool> has_forked_with_shared;  // so a child may have its shared windows' memory
+  std::atomic<bool> is_spared;               // its world saves, so its handler lets SIGTERM pass
+  std::atomic<bool> has_ignored_sigterm;
+  std::atomic<bool> is_idle;  // since the page was sealed, it has run out of work and flushed
 
   static std::uint64_t watch_bit(ContextId window) { return std::uint64_t{1} << window % 64; }
   // Call after completing writes to the rank's part of the window, and a fence.

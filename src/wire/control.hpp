@@ -68,6 +68,7 @@ enum class Milestone : std::uint64_t {
   kWindowHandler,
   kCommunicates,
   kLeft,        // MPI_Finalize is about to return
+  kSaves,       // it makes State or Queue calls
   kProgressed,  // its team has finished a task, or saved at a higher step
 };
 

@@ -56,6 +56,7 @@ class MembershipTest : public testing::Test {
       story += fmt::format("{}{} ", placement.name, placement.version);
     }
     void job_ended(const Verdict& result) override { verdict = result; }
+    bool has_folder() override { return true; }
 
     MembershipTest& test;
     MachineId id;
@@ -860,6 +861,85 @@ TEST_F(MembershipTest, RivalAbortsEndInOneVerdictAndNoCrash) {
   run(200ms);
   expect_verdict(3, "three");
   EXPECT_EQ(machines_[5].changes, 0);
+}
+
+class StopTest : public MembershipTest {
+ protected:
+  using enum StopStage;
+
+  void start_saving(MachineId machines) {
+    start(machines, 1, kTolerant);
+    at(machines - 1)
+        .announce_progress({.initialized = true, .tolerant = true, .has_savers = true}, now_);
+    run(100ms);
+  }
+  void expect_stage(StopStage stage) {
+    run(500ms);
+    for (Machine& machine : machines_) {
+      if (isolated_.contains(machine.id)) continue;
+      EXPECT_EQ(machine.membership.stop_state().stage, stage) << "m" << machine.id;
+    }
+  }
+};
+
+TEST_F(StopTest, NoMachineEntersAStageBeforeAllHaveFinishedTheLast) {
+  start_saving(40);
+  at(7).order_stop(StopCause::kLauncher, now_);
+  for (const StopStage stage : {kSaving, kSealing, kWriting}) {
+    for (MachineId id = 1; id < 40; ++id) at(id).finish_stop_stage(stage, now_);
+    expect_stage(stage);
+    at(0).finish_stop_stage(stage, now_);
+  }
+  expect_stage(kOver);
+  EXPECT_EQ(at(39).stop_state().cause, StopCause::kLauncher);
+}
+
+TEST_F(StopTest, SignalsToAllHostsStopTheJobAndNoneLeavesMeanwhile) {
+  start_saving(4);
+  for (MachineId id = 0; id < 4; ++id) {
+    EXPECT_EQ(at(0).stop_state().stage, id == 0 ? kNone : kWarned);
+    at(id).note_sigterm(now_);
+    at(id).set_retiring(true);
+    run(1400ms);
+  }
+  expect_stage(kSaving);
+  for (MachineId id = 0; id < 4; ++id) EXPECT_EQ(at(3).state(id), MachineState::kLive);
+}
+
+TEST_F(StopTest, ASignalToSomeHostsIsForThoseAlone) {
+  start_saving(4);
+  for (MachineId id = 1; id < 4; ++id) at(id).note_sigterm(now_);
+  run(6s);
+  EXPECT_EQ(at(0).stop_state().stage, kNone);
+  EXPECT_EQ(at(1).stop_state().stage, kLeaving);
+}
+
+TEST_F(StopTest, AHostThatIsCutOffDoesNotTakeItsSignalForTheJobs) {
+  start_saving(3);
+  isolated_ = {2};
+  run(4s);
+  ASSERT_NE(at(2).state(0), MachineState::kLive);
+  at(2).note_sigterm(now_);
+  run(100ms);
+  EXPECT_EQ(at(2).stop_state().stage, kWarned);
+}
+
+TEST_F(StopTest, ASilentMachineIsAwaitedUntilItIsExpelled) {
+  start_saving(3);
+  isolated_ = {0};
+  at(1).order_stop(StopCause::kTimeLimit, now_);
+  for (const MachineId id : {1, 2}) at(id).finish_stop_stage(kSaving, now_);
+  expect_stage(kSaving);
+  run(10s);
+  expect_stage(kSealing);
+}
+
+TEST_F(StopTest, AJobWithoutSaversIsLeftToItsSignals) {
+  start(3, 1, kTolerant);
+  for (MachineId id = 0; id < 3; ++id) at(id).note_sigterm(now_);
+  at(0).order_stop(StopCause::kLauncher, now_);
+  run(6s);
+  expect_stage(kWarned);
 }
 
 TEST_F(MembershipTest, MachinesThatCannotHearOfTheFirstAbortFailWithTheirOwn) {

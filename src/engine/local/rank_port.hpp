@@ -28,6 +28,9 @@ class RankPort final : public protocol::Outbox {
   const wire::TimeAccount& time_account() const { return mailbox_->account; }
   const wire::Traffic<wire::Counter>& traffic() const { return mailbox_->traffic; }
   std::optional<int> recorded_status() const { return mailbox_->exit_record.wait_status(); }
+  void note_spared(bool is_spared) { mailbox_->is_spared = is_spared; }
+  bool has_ignored_sigterm() const { return mailbox_->has_ignored_sigterm; }
+  bool is_idle() const { return mailbox_->is_idle; }
   // Has the rank killed. What it has written still counts.
   void denounce() { corrupted_ = true; }
   bool corrupted() const { return corrupted_; }

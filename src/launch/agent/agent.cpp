@@ -310,6 +310,7 @@ class Agent {
     if (plan_.hosts[self_].is_added() && !joining_) uplink_.send("joined", {{"machine", self_}});
     uplink_.send("added_hosts", {{"added", plan_.added_hosts()}});
     if (!flaw_.is_null()) uplink_.send("flaw", flaw_);
+    if (!saving_.is_null()) uplink_.send("saving", saving_);
     if (!outcome_.is_null()) return uplink_.send("done", {{"outcome", outcome_}});
     uplink_.send("stopped", {{"stopped", told_stopped_}});
     uplink_.send("following", {{"following", told_following_}});
@@ -431,7 +432,9 @@ class Agent {
   // behind must not take the end of this one's ranks for a failure.
   void warn(const Json& order, bool is_member, bool ends_job) {
     const bool is_time_limit = order.at("status") == kTimeLimitStatus;
-    engine_->warn(order, is_member, ends_job || is_time_limit);
+    const double grace_s =
+        is_time_limit && has_savers_ ? seconds_ahead(plan_.limits, true) : plan_.limits.grace_s;
+    engine_->warn(order, is_member, ends_job || is_time_limit, from_seconds(grace_s));
     if (!is_time_limit || limit_news_ || (uplink_.attended() && !plan_.self)) return;
     const Json news{{"type", "warn"}, {"status", kTimeLimitStatus}, {"reason", order.at("reason")}};
     limit_news_.emplace(poller_, plan_.key, at_doubling_distances(plan_, self_))
@@ -460,7 +463,8 @@ class Agent {
     if (type == "ranks_ended") judge_.take_account(message.at("well"), message.at("had_sigterm"));
     if (type == "saving") {
       has_savers_ = message.at("has_savers");
-      uplink_.send(type, message);
+      uplink_.send(type, saving_ = message);
+      if (!message.at("verdict").is_null()) warn(message.at("verdict"), true, true);
     }
     if (type == "flaw") uplink_.send(type, flaw_ = message);
     if (type == "machine_added") {
@@ -564,6 +568,7 @@ class Agent {
   std::map<int, std::uint64_t> first_launchers_serials_;
   Json start_report_;
   Json flaw_;
+  Json saving_;
   Json outcome_;
   Time job_time_{};  // less suspensions
   Time attended_at_{};

@@ -86,6 +86,7 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
     }
   } else {
     running_ = running_ || type == "running";
+    if (type == "saving") is_needed_ = message.at("is_needed");
     on_message_(type, message);
   }
 }
@@ -152,7 +153,9 @@ void EngineProcess::pass_on_warning() {
   const Time patience = evicted_at_ ? kPassOnEvictionAfter : kPassOnWarningAfter;
   const bool signalled = ranks_signalled_at_ && since - *ranks_signalled_at_ < kPassOnEvictionAfter;
   passed_on_ = signalled || clock_.running() - since >= patience;
-  if (passed_on_) channel_->send("warn", {{"signalled", signalled}});
+  if (!passed_on_) return;
+  if (evicted_at_ && !warned_at_ && !signalled) time_to_save_ += patience;
+  channel_->send("warn", {{"signalled", signalled}});
 }
 
 void EngineProcess::keep_deadlines() {
@@ -166,8 +169,7 @@ void EngineProcess::keep_deadlines() {
   if (warned_at_ && warning_ends_job_) {
     if (now - *warned_at_ >= time_to_save_) abort_job(warning_);
   } else if (const auto since = warned_at_ ? warned_at_ : evicted_at_) {
-    // With a checkpoint folder, the engine may have saves to write for ranks that have ended.
-    if ((ranks_left_ == 0 && !has_folder_) || now - *since >= time_to_save_) finish();
+    if ((ranks_left_ == 0 && !is_needed_) || now - *since >= time_to_save_) finish();
   }
 }
 
@@ -209,12 +211,16 @@ void EngineProcess::finish() {
   if (!kill_at_) kill_at_ = clock_.running() + kGrace;
 }
 
-void EngineProcess::warn(const Json& verdict, bool is_member, bool ends_job) {
+void EngineProcess::warn(const Json& verdict, bool is_member, bool ends_job, Time time_to_save) {
   // A host's own signal may turn out to be the whole job's.
-  const bool is_wider = !warning_ends_job_ && verdict.at("status") == protocol::kUnfinishedStatus;
-  if ((warned_at_ && !is_wider) || ended_) return;
-  if (is_wider && is_ensemble_ && ordered_.is_null()) kill_at_.reset();
+  const bool is_wider = ends_job && !warning_ends_job_;
+  if (ended_) return;
+  if (warned_at_ && !is_wider) {
+    if (ends_job && warning_.at("status") == 128 + SIGTERM) warning_ = verdict;
+    return;
+  }
   if (!warned_at_) warned_at_ = clock_.running();
+  if (ends_job) time_to_save_ = time_to_save;
   warning_ = verdict;
   warning_ends_job_ = ends_job;
   if (ends_job) channel_->send("job_ending", {{"verdict", verdict}});

@@ -28,9 +28,9 @@ class EngineProcess {
   // The ranks get SIGTERM and time to save their work. If `ends_job`, the job ends with `verdict`
   // in any case. Otherwise only this share is evicted. A machine that has stopped is
   // resumed if it is known to be a member still, and otherwise killed.
-  void warn(const Json& verdict, bool is_member, bool ends_job);
+  void warn(const Json& verdict, bool is_member, bool ends_job, Time time_to_save);
   // This host has had SIGTERM. The ranks are sent one unless they have had it too. The machine
-  // ends with its ranks, or when their time is up.
+  // ends once its ranks and its copies have gone, or when their time is up.
   void evict();
   void signal_ranks(int signal);
   void answer_addition(const Json& answer) { channel_->send("added", answer); }
@@ -91,6 +91,7 @@ class EngineProcess {
   bool ended_ = false;
   bool has_children_ = false;
   bool last_finalized_ = false;
+  bool is_needed_ = true;   // even without ranks: it may have saves to write or copies to pass on
   bool passed_on_ = false;  // the SIGTERM of a warning or an eviction
   std::optional<Time> ranks_signalled_at_;
   std::optional<Time> warned_at_;

@@ -32,7 +32,6 @@ class Agents {
     bool stopped = false;
     bool suspended = false;  // it has confirmed the latest Ctrl-Z
     bool following = false;  // another launcher has suspended it
-    bool is_saved = false;   // see LastSaves
     bool ended = false;
   };
 

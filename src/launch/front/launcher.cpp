@@ -14,6 +14,7 @@
 #include "launch/front/stdin_feed.hpp"
 #include "launch/link/job_end_probe.hpp"
 #include "launch/link/time_limit.hpp"
+#include "launch/machine/strays.hpp"
 #include "launch/system/process.hpp"
 #include "launch/watch/registry.hpp"
 #include "launch/watch/transcript.hpp"
@@ -57,7 +58,7 @@ class Launcher {
     const Json result = result_.get();
     transcript_.show_outcome(result);
     while (interrupted_by_ == 0 && count([](auto& one) { return one.awaits_release; }) > 0 &&
-           transcript_.console().error() != EPIPE)
+           !has_lost_reader())
       turn();
     for (auto& [id, agent] : agents_.entries()) {
       if (agent.ended) Agents::send(agent, "release");
@@ -73,6 +74,8 @@ class Launcher {
 
  private:
   static bool unended(const Entry& agent) { return !agent.ended; }
+
+  bool has_lost_reader() { return transcript_.console().error() == EPIPE && !warned_at_; }
 
   template <class Predicate>
   std::size_t count(Predicate predicate) {
@@ -91,7 +94,7 @@ class Launcher {
     if (count(follows) > 0) followed_for_ += clock_.running() - before;
     if (ready) poller_.dispatch();
     const std::uint64_t written = transcript_.console().writer().written();
-    agents_.tick(transcript_.console().error() == EPIPE ? 0 : written);
+    agents_.tick(has_lost_reader() ? 0 : written);
     transcript_.tick(read_clock());
     stdin_.tick();
     additions_.tick();
@@ -265,8 +268,7 @@ class Launcher {
       agent.awaits_release = true;
     } else if (type == "saving") {
       has_savers_ |= message.at("has_savers").get<bool>();
-      agent.is_saved = message.at("is_saved");
-      is_stopping_ |= message.at("is_stopping").get<bool>();
+      if (!message.at("verdict").is_null()) follow_stop(message.at("verdict"));
     } else if (type == "stopped") {
       agent.stopped = message.at("stopped");
     } else if (type == "suspended") {
@@ -405,6 +407,8 @@ class Launcher {
     if (warned_at_) return;
     warned_at_ = clock_.running();
     result_.foretell(verdict);
+    spool_.set_name(plan_.spool_name("mpiexec"));
+    transcript_.console().fall_back_on(spool_);
     agents_.wake_agents();
     for (auto& [id, agent] : agents_.entries()) warn(agent);
     other_hosts_.pass_on(SIGTERM, "warn", verdict);
@@ -416,26 +420,23 @@ class Launcher {
     started_ ? begin_warning(verdict) : end_job(verdict);
   }
 
-  // A job whose ranks save their state is left for a later job, as soon as that is on disk.
+  // The engines have decided that the whole job stops, and end it once its work is on disk.
+  void follow_stop(const Json& verdict) {
+    begin_warning(verdict);
+    result_.foretell(verdict);
+  }
+
   void follow_warning() {
-    Json verdict = *result_.foretold();
-    const bool is_time_limit = verdict.at("status") == kTimeLimitStatus;
-    const bool saves = is_stopping_ || (has_savers_ && (is_time_limit || !plan_.self));
-    if (is_stopping_ && !is_time_limit) verdict["reason"] = kEndedOnAllHosts;
-    if (saves && !is_time_limit) {
-      verdict["status"] = protocol::kUnfinishedStatus;
-      result_.foretell(verdict);
-    }
-    const double grace_s =
-        saves && is_time_limit ? seconds_ahead(plan_.limits, true) : plan_.limits.grace_s;
-    const bool is_saved = saves && !plan_.self &&
-                          count([](const Entry& one) { return !one.ended && !one.is_saved; }) == 0;
-    if (is_saved || clock_.running() - *warned_at_ > from_seconds(grace_s)) end_warning();
+    const bool is_early = has_savers_ && result_.foretold()->at("status") == kTimeLimitStatus;
+    const double grace_s = is_early ? seconds_ahead(plan_.limits, true) : plan_.limits.grace_s;
+    if (clock_.running() - *warned_at_ > from_seconds(grace_s)) end_warning();
   }
 
   // The shutdown of a host sends SIGTERM too, so with --self it ends only that host's share.
   void end_warning() {
-    const Json& verdict = *result_.foretold();
+    Json verdict = *result_.foretold();
+    if (has_savers_ && !plan_.self && verdict.at("status") != kTimeLimitStatus)
+      verdict["status"] = protocol::kUnfinishedStatus;  // the engines have had no time to say so
     if (!plan_.self || verdict.at("status") == kTimeLimitStatus) return end_job(verdict);
     result_.impose(verdict.at("status"), verdict.at("reason"));
   }
@@ -453,7 +454,16 @@ class Launcher {
   }
 
   // As after `| head`. A job on several hosts takes it as the loss of its launcher, and goes on.
+  // But the SIGTERM that warns a job may kill its reader too, a moment before or after.
   void on_reader_gone() {
+    if (warned_at_) {
+      if (std::exchange(told_of_reader_, true)) return;
+      return transcript_.console().say(
+          formatted("the reader of the job's output has gone; the rest is in {}",
+                    plan_.spool_name("mpiexec")));
+    }
+    if (!reader_gone_at_) reader_gone_at_ = clock_.running();
+    if (clock_.running() - *reader_gone_at_ < kSignalLag && !result_.settled()) return;
     if (!plan_.stand_ins && !result_.settled()) _exit(128 + SIGPIPE);
     end_job(128 + SIGPIPE, "the reader of the job's output has gone");
   }
@@ -578,6 +588,7 @@ class Launcher {
   Agents agents_;
   Additions additions_{plan_, agents_, clock_};
   Rejoins rejoins_{plan_, additions_, clock_};
+  Spool spool_{{plan_.programs[0].directory, "/tmp"}};
   Transcript transcript_;
   JobResult result_;
   StdinFeed stdin_;
@@ -592,8 +603,9 @@ class Launcher {
   bool told_remark_ = false;  // most hosts would make the same
   bool told_no_contact_ = false;
   int interrupted_by_ = 0;
-  bool has_savers_ = false;        // see LastSaves
-  bool is_stopping_ = false;       // likewise: the whole job, and not only this host's share
+  bool has_savers_ = false;  // see LastSaves
+  bool told_of_reader_ = false;
+  std::optional<Time> reader_gone_at_;
   std::optional<Time> warned_at_;  // for SIGTERM or the time limit
   std::optional<Time> terminated_at_;
   std::optional<Time> stop_by_;  // after Ctrl-Z

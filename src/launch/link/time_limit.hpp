@@ -6,8 +6,6 @@
 namespace tidelock::launch {
 
 inline constexpr int kTimeLimitStatus = 124;
-inline constexpr const char* kEndedOnAllHosts =
-    "the job was ended by signal 15 (Terminated) to all its hosts";
 
 // How long before the time limit the ranks are warned. Ranks that save their state by themselves
 // are done by the limit, and get at least half of the time for their work.

@@ -62,7 +62,7 @@ Json describe(const protocol::MirrorSnapshot& window) {
 
 AdminDesk::AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine,
                      engine::Poller& poller, RankProcesses& ranks, Channel& agent,
-                     Ensemble* ensemble, Accountant& accountant, LastSaves* last_saves)
+                     Ensemble* ensemble, Accountant& accountant)
     : plan_(plan),
       job_id_(plan.job_id()),
       self_(self),
@@ -72,7 +72,6 @@ AdminDesk::AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine,
       agent_(agent),
       ensemble_(ensemble),
       accountant_(accountant),
-      last_saves_(last_saves),
       started_(read_clock() - from_seconds(plan.age_s)) {}
 
 void AdminDesk::admit(Fd connection) {
@@ -138,7 +137,6 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
   if (type == "add") return add(request);
   if (type == "plan") return {{"plan", plan_}, {"self", self_}, {"seconds", seconds_run()}};
   if (type == "try_folder" && ensemble_ != nullptr) return {{"syncs", ensemble_->try_folder()}};
-  if (type == LastSaves::kQuestion && last_saves_ != nullptr) return last_saves_->answer(request);
   if (type == Ensemble::kLastWrites && ensemble_ != nullptr) {
     point("asked_for_last_writes");
     return ensemble_->write_last_saves();

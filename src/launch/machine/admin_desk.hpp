@@ -12,14 +12,12 @@ namespace tidelock::launch {
 
 class Accountant;
 class Ensemble;
-class LastSaves;
 
 class AdminDesk {
  public:
   // `ensemble` is null in any other job.
   AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine, engine::Poller& poller,
-            RankProcesses& ranks, Channel& agent, Ensemble* ensemble, Accountant& accountant,
-            LastSaves* last_saves);
+            RankProcesses& ranks, Channel& agent, Ensemble* ensemble, Accountant& accountant);
 
   void admit(Fd connection);
   void tick(Time now);
@@ -63,7 +61,6 @@ class AdminDesk {
   Channel& agent_;
   Ensemble* ensemble_;
   Accountant& accountant_;
-  LastSaves* last_saves_;  // null without a folder
   Time started_;
   RunningClock clock_{read_clock, kBeatInterval};
   std::list<Visitor> visitors_;

@@ -386,15 +386,14 @@ void Attempts::warn_attempt(WorldId world, AttemptCause cause) {
   }
 }
 
-// Ranks that have finalized may yet finish the member, and the rest may have SIGTERM to see to.
+// Ranks that have finalized may yet finish the member.
 bool Attempts::has_saved(WorldId world, const Attempt& attempt) const {
   if (attempt.savers.empty() || attempt.step) return false;
   bool any_runs = false;
   for (const RankProcesses::View& view : ranks_.views()) {
     if (engine_->directory().world_of(view.rank) != world || engine_->rank_finalized(view.rank))
       continue;
-    if (std::ranges::count(attempt.savers, view.rank) == 0 || engine_->pacer().owes_save(view.rank))
-      return false;
+    if (engine_->pacer().owes_save(view.rank)) return false;
     any_runs = true;
   }
   return any_runs;
@@ -446,6 +445,7 @@ void Attempts::tick() {
   for (auto& [world, attempt] : attempts_) {
     const WorldEntry& entry = engine_->directory().world(world);
     if (!attempt.dismiss_at) watch(world, attempt);
+    if (attempt.dismiss_at && engine_->world_saves(world)) ranks_.spare(entry.first, entry.end);
     if (is_due(attempt.dismiss_at) && !is_closed_) ranks_.dismiss(entry.first, entry.end);
     if (!*attempt.is_killed && (is_due(attempt.doom_at) || has_saved(world, attempt)))
       engine_->doom_attempt(world, {});

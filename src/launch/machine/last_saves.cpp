@@ -1,15 +1,27 @@
 #include "launch/machine/last_saves.hpp"
 
-#include "base/clock.hpp"
+#include "base/format.hpp"
 #include "launch/link/time_limit.hpp"
+#include "launch/watch/words.hpp"
 #include "protocol/checkpoint/disk.hpp"
 
 namespace tidelock::launch {
 namespace {
 
+using protocol::StopCause;
+using protocol::StopStage;
+
 constexpr Time kLookEvery = 100ms;
-// For a scheduler's signal to reach every host, and for the first live machine to say so.
-constexpr Time kAwaitOtherHosts = 5s;
+
+Json verdict_for(StopCause cause, const Plan& plan) {
+  if (cause == StopCause::kTimeLimit)
+    return {{"status", kTimeLimitStatus}, {"reason", time_limit_reason(plan.limits.run_timeout_s)}};
+  return {{"status", protocol::kUnfinishedStatus},
+          {"reason", formatted("the job was ended by signal 15 (Terminated) to {}",
+                               cause == StopCause::kAllHosts ? "all its hosts"
+                               : plan.is_ensemble()          ? "tidelock ensemble"
+                                                             : "mpiexec")}};
+}
 
 }  // namespace
 
@@ -20,22 +32,34 @@ std::vector<protocol::checkpoint::Pacer::Debt> saves_owed(engine::Engine& engine
 }
 
 void LastSaves::warn_host() {
-  if (warned_at_ || (!plan_.self && !plan_.is_ensemble())) return;
-  warned_at_ = read_clock();
+  if (is_job_ending_ || std::exchange(is_warned_, true)) return;
+  engine_.note_sigterm();
   begin();
 }
 
 void LastSaves::end_job(const Json& verdict) {
-  verdict_ = {{"status", verdict.at("status")}, {"reason", verdict.at("reason")}};
+  is_job_ending_ = true;
+  if (disk_ == nullptr) return;
+  const int status = verdict.at("status");
+  engine_.order_stop(status == kTimeLimitStatus              ? StopCause::kTimeLimit
+                     : status == protocol::kUnfinishedStatus ? StopCause::kAllHosts
+                                                             : StopCause::kLauncher);
   begin();
-  look();
 }
 
 void LastSaves::begin() {
-  if (std::exchange(has_begun_, true)) return;
+  if (disk_ == nullptr || std::exchange(has_begun_, true)) return;
+  disk_->hurried = true;
   engine_.pacer().ask_all(true);
   engine_.note_saving_to_stop(true);  // a rank that sees this asks for its debts
-  look();
+  spare_savers();
+}
+
+void LastSaves::spare_savers() {
+  for (const Rank rank : engine_.pacer().enlisted()) ranks_.spare(rank);
+  for (const RankProcesses::View& view : ranks_.views()) {
+    if (engine_.world_saves(engine_.directory().world_of(view.rank))) ranks_.spare(view.rank);
+  }
 }
 
 void LastSaves::tick(Time now) {
@@ -43,79 +67,86 @@ void LastSaves::tick(Time now) {
   if (!plan_.srun_tasks.empty() && engine_.ranks_in_sigterm() > 0 &&
       engine_.ranks_in_sigterm() >= engine_.pacer().enlisted().size())
     warn_host();
-  if (has_begun_ && plan_.self && events_.is_first_live()) lead();
-  if (now < next_look_ || (has_savers_ && !has_begun_)) return;
+  const protocol::StopState state = engine_.stop_state();
+  // Nor can a node whose tasks have ended tell that it has.
+  if (!plan_.srun_tasks.empty() && state.is_astir && ranks_.views().empty()) engine_.note_sigterm();
+  if (state.has_savers && disk_ != nullptr) engine_.note_savers();
+  if (has_begun_) spare_savers();
+  if (state.stage == StopStage::kLeaving && is_warned_ && !is_job_ending_) leave_alone();
+  if (state.stage >= StopStage::kSaving) follow_stop(state);
+  if (now < next_look_) return;
   next_look_ = now + kLookEvery;
-  look();
-  // An ensemble's attempts end by themselves.
-  if (!has_begun_ || !verdict_.is_null() || plan_.is_ensemble()) return;
-  // Without teams, the end of the ranks here may be the job's.
-  const bool has_saved = saves_owed(engine_).empty() && (plan_.has_teams() || disk_.is_done());
-  if (has_saved && now - warned_at_.value() >= kAwaitOtherHosts) leave_alone();
+  if (has_begun_ && engine_.is_job_running()) note_unwritten();
+  tell_agent(state);
 }
 
-// The signal was for this host, whose ranks now get it after all.
+// The signal was for this host, whose ranks get it after all once they have saved. An ensemble's
+// attempts end by themselves.
 void LastSaves::leave_alone() {
+  if (engine_.may_have_copies() && !engine_.health(self_).draining)
+    engine_.set_draining(self_, true);
+  if (!has_begun_ || plan_.is_ensemble() || !saves_owed(engine_).empty()) return;
+  // Without teams, the end of the ranks here may be the job's.
+  if (!plan_.has_teams() && !disk_->is_done()) return;
   has_begun_ = false;
-  unwritten_.clear();
   engine_.note_saving_to_stop(false);
   ranks_.stop_sparing();
 }
 
+void LastSaves::follow_stop(const protocol::StopState& state) {
+  begin();
+  if (const Json verdict = verdict_for(state.cause, plan_); verdict != verdict_) {
+    verdict_ = verdict;
+    tell_agent(state);
+  }
+  // An ensemble ends once its attempts have, and their results are recorded.
+  if (plan_.is_ensemble()) return;
+  // When the grace is over, too: what is confirmed afterwards could not even be named.
+  if (state.stage >= StopStage::kSealing || !engine_.is_job_running()) engine_.seal_ranks();
+  if (state.stage == StopStage::kOver) {
+    if (!std::exchange(has_aborted_, true)) agent_.send("abort", verdict_);
+  } else if (has_done(state.stage)) {
+    engine_.finish_stop_stage(state.stage);
+  }
+}
+
 // A store counts its own rank's save as awaited until it is written, wherever its registrar is.
-void LastSaves::look() {
-  has_savers_ = has_savers_ || !engine_.pacer().enlisted().empty();
-  if (has_begun_) {
-    for (const Rank rank : engine_.pacer().enlisted()) ranks_.spare(rank);
-  }
-  if (has_begun_ && engine_.is_job_running()) {
-    unwritten_.clear();
-    for (const auto& debt : saves_owed(engine_)) unwritten_.emplace(debt.name.text());
-    // An ensemble ends once its attempts have, and their results are recorded.
-    is_saved_ = unwritten_.empty() && disk_.is_done() && ranks_.are_all_spared() &&
-                !verdict_.is_null() && !plan_.is_ensemble();
-  }
-  const Json news{
-      {"has_savers", has_savers_},
-      {"is_saved", is_saved_},
-      {"is_stopping", !verdict_.is_null() && verdict_.at("status") == protocol::kUnfinishedStatus}};
-  if ((has_savers_ || has_begun_) && std::exchange(told_, news) != news)
-    agent_.send("saving", news);
+bool LastSaves::has_done(StopStage stage) {
+  if (stage == StopStage::kSaving) return saves_owed(engine_).empty() && ranks_.are_all_spared();
+  if (stage == StopStage::kSealing) return true;
+  return disk_->is_done() && !has_output_to_write();
 }
 
-Json LastSaves::answer(const Json& question) {
-  Json order = question.at("verdict");
-  if (!order.is_null() && verdict_.is_null()) {
-    order["type"] = "warn";
-    agent_.send("pass_on", {{"order", order}});
-  }
-  const bool has_lost_tasks = !plan_.srun_tasks.empty() && ranks_.views().empty();
-  return {{"is_warned", has_begun_ || has_lost_tasks},
-          {"has_savers", has_savers_},
-          {"is_saved", is_saved_}};
+// A world that has finalized may be writing its results. A rank that makes no State or Queue call
+// may be writing the steps that its world has saved, which no later job will compute again.
+bool LastSaves::has_output_to_write() {
+  const std::vector<Rank> savers = engine_.pacer().enlisted();
+  return std::ranges::any_of(ranks_.views(), [&](const RankProcesses::View& view) {
+    return engine_.has_finalized(engine_.directory().world_of(view.rank)) ||
+           (!std::ranges::binary_search(savers, view.rank) && !engine_.is_idle(view.rank));
+  });
 }
 
-void LastSaves::lead() {
-  const Json question{{"verdict", verdict_}};
-  std::optional<std::vector<Json>> answers = survey_.poll(question);
-  if (!answers) return;
-  answers->push_back(answer(question));
-  const auto count = [&](const char* flag) -> std::size_t {
-    return std::ranges::count_if(*answers, [&](const Json& one) { return one.value(flag, false); });
-  };
-  if (count("has_savers") == 0) return;
-  if (count("is_saved") == answers->size()) {
-    agent_.send("abort", verdict_);
-  } else if (count("is_warned") == answers->size()) {
-    answer({{"verdict", {{"status", protocol::kUnfinishedStatus}, {"reason", kEndedOnAllHosts}}}});
-  }
+void LastSaves::note_unwritten() {
+  unwritten_.clear();
+  for (const auto& debt : saves_owed(engine_)) unwritten_.emplace(debt.name.text());
+}
+
+void LastSaves::tell_agent(const protocol::StopState& state) {
+  const bool has_savers = state.has_savers && disk_ != nullptr;
+  const bool has_folder = !plan_.checkpoint_dir.empty();
+  const bool may_stop = has_savers && state.stage != StopStage::kLeaving;
+  const Json news{{"has_savers", has_savers},
+                  {"is_needed", has_folder || may_stop || engine_.may_have_copies()},
+                  {"verdict", verdict_}};
+  if (std::exchange(told_, news) != news) agent_.send("saving", news);
 }
 
 // A host that leaves alone knows nothing of what the others will yet write.
 void LastSaves::name_unwritten() const {
-  if (verdict_.is_null()) return;
+  if (disk_ == nullptr || (!is_job_ending_ && verdict_.is_null())) return;
   std::set<std::string> unsaved = unwritten_;
-  for (const protocol::CheckpointEvent& event : disk_.unwritten.events()) {
+  for (const protocol::CheckpointEvent& event : disk_->unwritten.events()) {
     if (!event.holders) unsaved.erase(event.name);
     events_.checkpoint_event(event);
   }

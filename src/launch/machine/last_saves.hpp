@@ -1,14 +1,9 @@
-// One machine's part in saving a job's state before SIGTERM or the time limit ends it. Ranks that
-// make State or Queue calls are spared the signal, and are asked to save. The launcher ends the job
-// once every machine has said that all is on disk.
-//
-// Where each host has its own launcher, none knows whether its SIGTERM is the job's. The first live
-// machine then finds that out, and ends the job. See journal/last-saves.md.
+// One machine's part in a stop, which protocol::cluster::Stop decides. A world in which some rank
+// makes State or Queue calls is spared SIGTERM, and is asked to save. See journal/one-stop.md.
 #pragma once
 
 #include "launch/link/channel.hpp"
 #include "launch/machine/event_recorder.hpp"
-#include "launch/machine/live_survey.hpp"
 #include "launch/machine/rank_processes.hpp"
 #include "protocol/checkpoint/pacer.hpp"
 
@@ -19,48 +14,49 @@ std::vector<protocol::checkpoint::Pacer::Debt> saves_owed(engine::Engine& engine
 
 class LastSaves {
  public:
-  static constexpr const char* kQuestion = "last_saves";
-
+  // Without a `disk`, all that can be saved is the copies that a host takes along as it leaves.
   LastSaves(const Plan& plan, MachineId self, engine::Engine& engine,
-            protocol::checkpoint::Disk& disk, RankProcesses& ranks, Channel& agent,
+            protocol::checkpoint::Disk* disk, RankProcesses& ranks, Channel& agent,
             EventRecorder& events)
       : plan_(plan),
+        self_(self),
         engine_(engine),
         disk_(disk),
         ranks_(ranks),
         agent_(agent),
-        events_(events),
-        survey_(plan, self, engine, kQuestion) {}
+        events_(events) {}
 
   // Both come before the ranks are warned. The first is for SIGTERM to this host, which the others
   // may or may not have had.
   void warn_host();
   void end_job(const Json& verdict);
   void tick(Time now);
-  // To the first live machine.
-  Json answer(const Json& question);
   // At the end, when the engine has gone.
   void name_unwritten() const;
 
  private:
   void begin();
-  void look();
-  void lead();
+  void spare_savers();
   void leave_alone();
+  void follow_stop(const protocol::StopState& state);
+  bool has_done(protocol::StopStage stage);
+  bool has_output_to_write();
+  void note_unwritten();
+  void tell_agent(const protocol::StopState& state);
 
   const Plan& plan_;
+  const MachineId self_;
   engine::Engine& engine_;
-  protocol::checkpoint::Disk& disk_;
+  protocol::checkpoint::Disk* const disk_;
   RankProcesses& ranks_;
   Channel& agent_;
   EventRecorder& events_;
-  LiveSurvey survey_;
-  std::optional<Time> warned_at_;  // the host
-  Json verdict_;                   // once the whole job is known to end
-  Json told_;                      // to the launcher
+  Json verdict_;  // once the job stops
+  Json told_;     // to the agent
+  bool is_warned_ = false;
+  bool is_job_ending_ = false;
   bool has_begun_ = false;
-  bool has_savers_ = false;
-  bool is_saved_ = false;
+  bool has_aborted_ = false;
   Time next_look_{};
   std::set<std::string> unwritten_;  // whose last saves are still owed
 };

@@ -408,14 +408,22 @@ void RankProcesses::dismiss(Rank first, Rank end) {
 }
 
 void RankProcesses::spare(Rank rank) {
-  if (const auto found = processes_.find(rank); found != processes_.end())
-    found->second.spared = true;
+  const auto found = processes_.find(rank);
+  if (found == processes_.end() || found->second.ended) return;
+  found->second.spared = true;
+  engine_->note_spared(rank, true);
+}
+
+void RankProcesses::spare(Rank first, Rank end) {
+  for (auto each = processes_.lower_bound(first); each != processes_.lower_bound(end); ++each)
+    spare(each->first);
 }
 
 void RankProcesses::stop_sparing() {
   for (auto& [rank, process] : processes_) {
-    if (!std::exchange(process.spared, false)) continue;
-    if (std::exchange(process.dismissed, false) || warned_ || has_srun_tasks_)
+    if (!std::exchange(process.spared, false) || process.ended) continue;
+    engine_->note_spared(rank, false);
+    if (engine_->has_ignored_sigterm(rank) || (warned_ && !process.dismissed))
       process.dismissed = signal(rank, can_save(process) ? SIGTERM : SIGKILL);
   }
 }
@@ -426,9 +434,12 @@ bool RankProcesses::are_all_spared() const {
 }
 
 void RankProcesses::dismiss_for_good() {
-  if (has_srun_tasks_) stop_sparing();  // so that each can exit with the job's status
   for (auto& [rank, process] : processes_) {
     if (!process.spared || process.ended) continue;
+    if (has_srun_tasks_) {  // so that each can exit with the job's status
+      process.spared = process.dismissed = false;
+      continue;
+    }
     // Its script first, which would go on as if the program had finished.
     if (process.child != 0) kill(process.child, SIGKILL);
     signal(rank, SIGKILL);

@@ -63,6 +63,7 @@ class RankProcesses {
   void warn(bool signalled);
   // Neither of those sends it SIGTERM. Once the job has ended, it is killed instead.
   void spare(Rank rank);
+  void spare(Rank first, Rank end);
   void stop_sparing();          // they get the SIGTERM that they were spared, or have ignored
   bool are_all_spared() const;  // of those that have not ended
   void dismiss_for_good();

@@ -89,11 +89,9 @@ class MachineSupervisor final : public engine::Supervisor {
     accountant_.start(engine, teams_                 ? &teams_->history()
                               : ensemble_ != nullptr ? &ensemble_->history()
                                                      : nullptr);
-    if (disk_ != nullptr)
-      last_saves_.emplace(plan_, self_, engine, *disk_, ranks_, agent_, events_);
+    last_saves_.emplace(plan_, self_, engine, disk_, ranks_, agent_, events_);
     if (ensemble_ != nullptr) ensemble_->start(engine);
-    desk_.emplace(plan_, self_, engine, poller_, ranks_, agent_, ensemble_, accountant_,
-                  last_saves_ ? &*last_saves_ : nullptr);
+    desk_.emplace(plan_, self_, engine, poller_, ranks_, agent_, ensemble_, accountant_);
     engine.poller().watch(poller_.fd(), EPOLLIN, [this](std::uint32_t) {
       if (poller_.wait(0s)) poller_.dispatch();
     });
@@ -115,7 +113,7 @@ class MachineSupervisor final : public engine::Supervisor {
     ranks_.tick(now);
     if (attempts_) attempts_->tick();
     if (teams_) teams_->tick();
-    if (last_saves_) last_saves_->tick(now);
+    last_saves_->tick(now);
     desk_->tick(now);
     if (folder_ && events_.is_first_live() && events_.has_majority()) folder_->show_life();
     if (const auto ending = ensemble_ != nullptr ? ensemble_->tick(now) : std::nullopt)
@@ -250,7 +248,8 @@ class MachineSupervisor final : public engine::Supervisor {
     if (plan_.has_attempts() && outcome.at("expelled") && !outcome.at("retired"))
       outcome["status"] = protocol::kUnfinishedStatus;
     const bool has_written_all = ensemble_ != nullptr && verdict.all_ended;
-    if (last_saves_ && !has_written_all) last_saves_->name_unwritten();
+    // One that has retired has passed its saves on.
+    if (!has_written_all && !outcome.at("retired")) last_saves_->name_unwritten();
     if (disk_ != nullptr && outcome.at("majority")) tell_of_unwritten();
     if (teams_) outcome["was_told_to_end"] = teams_->is_closing();
     if (ensemble_ != nullptr) ensemble_->finish(outcome, verdict.all_ended);
@@ -298,7 +297,7 @@ class MachineSupervisor final : public engine::Supervisor {
   void on_order(const std::string& type, const Json& message) {
     if (engine_ == nullptr) return;
     if (type == "abort") engine_->abort_job({message.at("status"), message.at("reason")});
-    if (last_saves_ && (type == "close_slots" || type == "warn")) last_saves_->warn_host();
+    if (type == "close_slots" || type == "warn") last_saves_->warn_host();
     if (attempts_ && type == "close_slots") attempts_->expect_close();
     if (attempts_ && type == "warn") attempts_->close();
     if (teams_ && type == "close_slots") teams_->expect_close();
@@ -306,7 +305,6 @@ class MachineSupervisor final : public engine::Supervisor {
     if (teams_ && type == "job_ending") teams_->stop();
     if (type == "warn" && (!teams_ || teams_->is_stopped() || message.at("signalled")))
       ranks_.warn(message.at("signalled"));
-    if (type == "warn" && disk_ != nullptr) disk_->hurried = true;
     if (type == "job_ending") prepare_for_end(message.at("verdict"));
     if (type == "added") desk_->take_result(message);
     if (type == "close_slots") engine_->close_slots();
@@ -319,7 +317,7 @@ class MachineSupervisor final : public engine::Supervisor {
   // A job that is complete has nothing to save, and only stays for the sake of silent machines.
   void prepare_for_end(const Json& verdict) {
     ranks_.note_job_ending();
-    if (last_saves_) last_saves_->end_job(verdict);
+    last_saves_->end_job(verdict);
     is_out_of_time_ = verdict.at("status") == kTimeLimitStatus;
     if (is_out_of_time_ && !engine_->is_job_running())
       engine_->abort_job({kTimeLimitStatus, verdict.at("reason")});

@@ -35,7 +35,8 @@ Console::Console(bool label, Spool* spool)
       streams_merged_(same_file(STDOUT_FILENO, STDERR_FILENO)),
       writer_([this](int stream, std::string_view text) { write_piece(stream, text); },
               [this] {
-                if (const int error = spool_ != nullptr ? spool_->sync() : 0) spool_error_ = error;
+                if (const int error = spool_ != nullptr ? spool_.load()->sync() : 0)
+                  spool_error_ = error;
               }) {}
 
 void Console::rank_output(Rank rank, int stream, std::string_view text) {
@@ -86,7 +87,7 @@ void Console::write_piece(int stream, std::string_view rest) {
     rest.remove_prefix(length);
   }
   if (rest.empty() || spool_ == nullptr) return;
-  if (const int error = spool_->write(rest)) spool_error_ = error;
+  if (const int error = spool_.load()->write(rest)) spool_error_ = error;
 }
 
 }  // namespace tidelock::launch

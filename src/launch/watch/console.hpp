@@ -13,6 +13,7 @@ class Console {
  public:
   // Output that a standard descriptor will not take goes to `spool`, if there is one.
   explicit Console(bool label, Spool* spool = nullptr);
+  void fall_back_on(Spool& spool) { spool_ = &spool; }  // from now on
 
   // `stream` is STDOUT_FILENO or STDERR_FILENO.
   void rank_output(Rank rank, int stream, std::string_view text);
@@ -32,7 +33,7 @@ class Console {
   void write_piece(int stream, std::string_view rest);
 
   bool label_;
-  Spool* spool_;
+  std::atomic<Spool*> spool_;
   std::array<std::optional<Rank>, 3> unfinished_line_;  // by stream
   bool streams_merged_;
   std::string progress_;

@@ -1,6 +1,7 @@
 #include "mpi/checkpoint/last_saves.hpp"
 
 #include "mpi/port/port.hpp"
+#include "mpi/port/sigterm.hpp"
 #include "mpi/port/srun_task.hpp"
 
 namespace tidelock::mpi::checkpoint {

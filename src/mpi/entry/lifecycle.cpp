@@ -30,6 +30,7 @@
 #include "mpi/port/python.hpp"
 #include "mpi/port/python_files.hpp"
 #include "mpi/port/python_reductions.hpp"
+#include "mpi/port/sigterm.hpp"
 #include "mpi/port/teams.hpp"
 #include "mpi/port/worlds.hpp"
 #include "mpi/queue/queue.hpp"
@@ -150,6 +151,7 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   flush_output_by_line();
   port::attach();
   port::record_own_end();
+  port::guard_against_sigterm();
   unsetenv(wire::kMpichVariable);  // a tool that this rank runs may use any MPI
   unsetenv(wire::kOpenMpiVariable);
   if (const char* number = std::getenv(wire::kProgramVariable)) program_number = std::stoi(number);

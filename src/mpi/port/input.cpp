@@ -6,6 +6,7 @@
 #include "mpi/port/canvass.hpp"
 #include "mpi/port/deputy.hpp"
 #include "mpi/port/early_copies.hpp"
+#include "mpi/port/flush.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/local_rings.hpp"
 #include "mpi/port/new_ranks.hpp"
@@ -16,6 +17,7 @@
 #include "mpi/port/unhurried.hpp"
 #include "mpi/port/waiting.hpp"
 #include "mpi/port/withdrawals.hpp"
+#include "wire/mirror.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
@@ -38,10 +40,25 @@ std::atomic<std::uint64_t> woke_worker_at = 0;  // a count of calls
 bool handling = false;
 bool starved = false;            // the last batch ended at a message for which there was no memory
 bool is_batch_end_owed = false;  // to the tasks that the deputy has passed over
+bool is_finalizing = false;
 bool all_finalized = false;
 std::uint64_t dones_awaited = 0;
 std::uint64_t dones_received = 0;
 std::array<int, 256> done_errors;  // one for each thread that may be waiting
+
+// The job's last stage waits for this, in a rank that may be writing what the others have saved.
+void note_idle() {
+  if (!channel.page->is_sealed || channel.mailbox->is_idle || deputy::is_this_thread) return;
+  flush_output();
+  channel.mailbox->is_idle = true;
+}
+
+// Before an answer that confirms something, which the job's last images might lack.
+void stand_still_if_sealed() {
+  if (!channel.page->is_sealed || is_finalizing) return;
+  channel.mailbox->is_idle = true;
+  for (;;) pause();
+}
 
 void dispatch(const wire::Record& record) {
   const Kind kind = record.header.kind;
@@ -53,6 +70,8 @@ void dispatch(const wire::Record& record) {
   } else if (wire::is_about_early_copies(kind)) {
     early_copies::handle(record);
   } else if (wire::is_reply(kind) || kind == Kind::kRevoked) {
+    if (wire::is_mirror(record.header.source) || kind == Kind::kMirrorResult)
+      stand_still_if_sealed();
     spread_news();  // no reply may complete an epoch that earlier news has ended
     listeners.windows->on_reply(record);
   } else if (kind == Kind::kWithdrawOffer) {
@@ -74,6 +93,7 @@ void dispatch(const wire::Record& record) {
     done_errors[dones_received++ % done_errors.size()] =
         static_cast<int>(record.as<wire::Done>().value().error);
   } else if (kind == Kind::kCheckpointResult) {
+    stand_still_if_sealed();
     listeners.checkpoints(record);
   } else if (kind == Kind::kWorldAnswer) {
     on_world_answer(record.as<wire::WorldAnswer>().value());
@@ -294,6 +314,7 @@ void poll_politely() {
   const bool found_input = demand_input();
   pass_safe_point();
   note_poll(found_input);
+  if (!found_input) note_idle();
   if (found_input || (!shares_core() && !Entry::threaded)) return;
   const Absence absence;
   interrupt_round();
@@ -310,6 +331,7 @@ void see_messages_off() {
 void wait(Condition* condition) {
   bool in_vain = false;
   if (!demand_input() && !awaits_safe_point) {
+    note_idle();
     rest(condition);
     in_vain = !handle_input();
   }
@@ -345,6 +367,7 @@ int await_done() {
 }
 
 void finalize() {
+  is_finalizing = true;
   channel.mailbox->life_sign.withdraw();
   tell_engine(wire::Note{wire::Milestone::kFinalized});
   wait_until([] { return all_finalized || expelled(); }, undescribed);

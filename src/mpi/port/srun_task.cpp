@@ -52,18 +52,6 @@ void flush_and_stay(int status, void* /*unused*/) {
   stay_without_program(status & UINT8_MAX);
 }
 
-bool has_handler(int signal, void (*handler)(int)) {
-  struct sigaction action {};
-  return sigaction(signal, nullptr, &action) == 0 && action.sa_handler == handler;
-}
-
-void stay_after_signal(int signal) {
-  if (!has_handler(signal, stay_after_signal)) return;  // a later handler has called this one
-  stay_without_program(128 + signal);
-  std::signal(signal, SIG_DFL);
-  raise(signal);
-}
-
 // A handler that is added while the libraries' destructors run comes after them all.
 [[gnu::destructor]] void stay_after_exit() {
   if (task != nullptr) on_exit(flush_and_stay, nullptr);
@@ -102,14 +90,6 @@ void stay_without_program(std::uint8_t status) {
   std::to_chars(number.data(), &number.back(), status);
   execl(task->mpiexec.c_str(), task->mpiexec.c_str(), task->stay_option.c_str(), number.data(),
         nullptr);
-}
-
-bool program_takes_sigterm() {
-  return !has_handler(SIGTERM, SIG_DFL) && !has_handler(SIGTERM, stay_after_signal);
-}
-
-void stay_after_sigterm() {
-  if (has_handler(SIGTERM, SIG_DFL)) std::signal(SIGTERM, stay_after_signal);
 }
 
 void stay_as_srun_task(int status) {

@@ -37,9 +37,6 @@ void stay_as_srun_task(int status);
 // The same by an exec, which ends the program's other threads and frees its memory. It returns in
 // any other process than a task.
 void stay_without_program(std::uint8_t status);
-bool program_takes_sigterm();  // or ignores it
-// For a task that saves checkpoints. If SIGTERM would kill it, it then ends only its program.
-void stay_after_sigterm();
 
 // A task runs `mpiexec --srun-task`, with a socket as its standard input. The packets on it are:
 // to the task, the engine's pid and NAME=VALUE settings, each as text that ends in a null; from the

@@ -104,7 +104,7 @@ AttemptResult LaterWorlds::result_of_team(const World& world) const {
 
 // All machines hear every report, and a loss may strike a hundred teams on each of a dozen. So a
 // team's machine says little that the others can do without. Once it is aborted, that is all but
-// its end. That the program uses MPI is left to the first machine for a while.
+// its end. That the program uses MPI or saves is left to the first machine for a while.
 bool LaterWorlds::is_worth_reporting(WorldId id, World& world, WorldProgress before) const {
   const WorldProgress& progress = world.watch.judge.progress();
   if (!directory_.start().has_teams()) return progress != before;
@@ -112,8 +112,20 @@ bool LaterWorlds::is_worth_reporting(WorldId id, World& world, WorldProgress bef
   if (directory_.is_on(directory_.world(id).first, self_)) return true;
   before.initialized = progress.initialized;
   before.communicates = progress.communicates;
+  before.has_savers = progress.has_savers;
   if (progress == before && !world.ticks_to_report) world.ticks_to_report = kTicksForFirstMachine;
   return progress != before;
+}
+
+void LaterWorlds::hurry_reports() {
+  for (auto& [id, world] : here_) {
+    if (world.ticks_to_report) world.ticks_to_report = 1;
+  }
+}
+
+bool LaterWorlds::has_savers(WorldId id) const {
+  const auto found = running_.find(id);
+  return found != running_.end() && found->second.watch.judge.progress().has_savers;
 }
 
 // Every machine knows where the first attempts lie, so each adds them by itself.

@@ -70,7 +70,7 @@ void fields(auto& io, Is<WorldProgress> auto& s) {
   io(s.initialized, s.tolerant, s.noticed, s.any_survivor, s.exit_machine, s.exit_code, s.any_lost,
      s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine, s.window_handler,
      s.communicates, s.worlds_abandoned, s.leftovers, s.outlived, s.ends_held, s.has_mpi_program,
-     s.unfinished_queue);
+     s.unfinished_queue, s.has_savers);
 }
 void fields(auto& io, Is<VerdictNotice> auto& s) {
   io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled, s.resigned,
@@ -85,9 +85,12 @@ void fields(auto& io, Is<CutOff> auto& s) { io(s.machines); }
 void fields(auto& io, Is<Hail> auto& s) { io(s.is_answer); }
 void fields(auto& /*io*/, Is<Repairs> auto& /*s*/) {}
 void fields(auto& io, Is<Round> auto& s) { io(s.number, s.joined, s.view, s.news_logged); }
+void fields(auto& io, Is<StopProgress> auto& s) {
+  io(s.cause, s.signalled, s.saved, s.sealed, s.written);
+}
 void fields(auto& io, Is<Datagram> auto& s) {
   io(s.heartbeat, s.ballot, s.view, s.news, s.progress, s.notice, s.parting, s.cut_off, s.hail,
-     s.round, s.repairs);
+     s.round, s.repairs, s.stop);
 }
 
 using Count = std::uint16_t;
@@ -353,7 +356,7 @@ bool is_valid(const WorldReport& report, const Directory& directory) {
 bool is_valid(const Datagram& datagram, const Directory& directory) {
   const std::size_t machines = directory.machines();
   const auto& [heartbeat, ballot, view, news, progress, notice, parting, cut_off, hail, round,
-               repairs] = datagram;
+               repairs, stop] = datagram;
   const auto valid_item = [&](const NewsItem& item) { return is_valid(item, directory); };
   const auto is_modest = [](const Admission& each) { return each.entry.slots <= kMostSlots; };
   const auto valid_changes = [&](const auto& section) {
@@ -362,6 +365,7 @@ bool is_valid(const Datagram& datagram, const Directory& directory) {
   return valid_changes(ballot) && valid_changes(view) && (!heartbeat || is_valid(*heartbeat)) &&
          (!ballot || static_cast<MachineId>(ballot->number) < machines) &&
          (!news || std::all_of(news->items.begin(), news->items.end(), valid_item)) &&
+         (!stop || stop->cause <= StopCause::kTimeLimit) &&
          (!progress || is_valid(*progress, directory)) &&
          (!notice || notice->reason.size() <= VerdictNotice::kLongestReason);
 }

@@ -11,6 +11,7 @@
 #include "base/directory.hpp"
 #include "protocol/attempt.hpp"
 #include "protocol/mirror/placement.hpp"
+#include "protocol/stop_state.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::protocol::cluster {
@@ -217,6 +218,7 @@ struct WorldProgress {
   MachineSet ends_held;
   bool has_mpi_program = false;
   std::string unfinished_queue;  // the name of one
+  bool has_savers = false;       // the first world's speaks for the whole job
 
   friend bool operator==(const WorldProgress&, const WorldProgress&) = default;
 };
@@ -268,6 +270,18 @@ struct Round {
   std::uint32_t news_logged = 0;  // the length of its log
 };
 
+// See Stop. Two of these merge to the same result in either order.
+struct StopProgress {
+  StopCause cause = StopCause::kNone;
+  MachineSet signalled;
+  // Those that have finished each stage.
+  MachineSet saved;
+  MachineSet sealed;
+  MachineSet written;
+
+  friend bool operator==(const StopProgress&, const StopProgress&) = default;
+};
+
 struct Datagram {
   std::optional<Heartbeat> heartbeat;
   std::optional<ViewProposal> ballot;
@@ -280,6 +294,7 @@ struct Datagram {
   std::optional<Hail> hail;
   std::optional<Round> round;
   std::optional<Repairs> repairs;
+  std::optional<StopProgress> stop;
 };
 
 // What an MTU of 1,500 leaves after the headers of IP, UDP and DatagramSocket, and the lease clock.

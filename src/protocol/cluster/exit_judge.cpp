@@ -71,6 +71,7 @@ bool ExitJudge::merge(const WorldProgress& other) {
   progress_.tolerant |= other.tolerant;
   progress_.window_handler |= other.window_handler;
   progress_.communicates |= other.communicates;
+  progress_.has_savers |= other.has_savers;
   progress_.noticed |= other.noticed;
   progress_.worlds_abandoned |= other.worlds_abandoned;
   progress_.any_survivor |= other.any_survivor;
@@ -106,6 +107,7 @@ void ExitJudge::set_local(const LocalProgress& progress) {
   progress_.tolerant |= progress.tolerant;
   progress_.window_handler |= progress.window_handler;
   progress_.communicates |= progress.communicates || progress.any_survivor;
+  progress_.has_savers |= progress.has_savers;
   progress_.noticed |= progress.noticed;
   progress_.any_survivor |= progress.any_survivor;
   progress_.unfinished_queue = std::max(progress_.unfinished_queue, progress.unfinished_queue);

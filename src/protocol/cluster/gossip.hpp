@@ -87,6 +87,7 @@ class Gossip {
 
   // From now on, this machine asks for a silent one to be set aside.
   void note_checkpoints() { has_checkpoints_ = true; }
+  bool has_checkpoints() const { return has_checkpoints_; }
   // It was set aside by that many changes of seats.
   void note_told_aside(std::uint32_t changes) {
     is_told_aside_ |= changes > directory_.seat_changes();

@@ -327,7 +327,8 @@ void LaterWorlds::hear(WorldId id, const WorldReport& report) {
   world->attempt.merge(report.attempt);
   const WorldProgress& known = world->watch.judge.progress();
   if (report.progress.initialized == known.initialized &&
-      report.progress.communicates == known.communicates)
+      report.progress.communicates == known.communicates &&
+      report.progress.has_savers == known.has_savers)
     world->ticks_to_report.reset();
   const auto order = [](const VerdictNotice& its) {
     return std::tie(its.clock_ns, its.origin, its.status, its.reason);

@@ -26,6 +26,9 @@ class LaterWorlds {
   std::vector<WorldId> running() const;
   bool is_free(Place place) const;
   bool has_window_handler() const;
+  bool has_savers(WorldId id) const;
+  // Those that were left to a team's first machine go out at the next tick.
+  void hurry_reports();
   bool has_ranks_running_here() const;
   // Whether one has a rank that has neither finalized nor failed.
   bool any_at_work() const;

@@ -2,6 +2,7 @@
 #include "protocol/cluster/membership.hpp"
 
 #include "protocol/cluster/assurance.hpp"
+#include "protocol/cluster/stop.hpp"
 #include "protocol/cluster/termination.hpp"
 
 namespace tidelock::protocol {
@@ -185,6 +186,7 @@ struct Membership::Parts {
   LaterWorlds later;
   Termination termination;
   Assurance assurance{self};
+  Stop stop{self, gossip, first.judge.progress()};
 
   std::uint32_t seat_changes = 0;  // that the host has been told of
   bool is_retiring = false;
@@ -221,6 +223,7 @@ void Membership::receive(MachineId from, Bytes payload, Time now) {
   } else if (parts_->termination.is_watching() && is_heeded && datagram->news) {
     parts_->gossip.receive_failures(*datagram->news, now);
   }
+  if (is_heeded && datagram->stop) parts_->stop.receive(*datagram->stop);
   if (is_heeded) parts_->termination.receive(from, *datagram, now);
   parts_->settle(now);
 }
@@ -238,7 +241,10 @@ bool Membership::receive_amendment(MachineId from, Bytes amendment, Time now) {
 
 void Membership::tick(Time now) {
   if (parts_->termination.is_running()) {
+    parts_->stop.tick(parts_->host.has_folder(), now);
+    if (parts_->stop.is_astir()) parts_->later.hurry_reports();
     parts_->gossip.wish_to_retire(parts_->is_retiring && !parts_->later.has_ranks_running_here() &&
+                                  !parts_->stop.holds_machine() &&
                                   !parts_->termination.holds_output() &&
                                   !parts_->gossip.wishes().extend_job());
     parts_->gossip.tick(now);
@@ -324,6 +330,18 @@ std::optional<std::vector<MachineOffer>> Membership::offers_if_leading() const {
 }
 
 bool Membership::is_running() const { return parts_->termination.is_running(); }
+
+StopState Membership::stop_state() const { return parts_->stop.state(); }
+
+// Only attempts have nothing to do with the first world.
+bool Membership::world_saves(WorldId world) const {
+  return parts_->host.is_ensemble() ? parts_->later.has_savers(world)
+                                    : parts_->first.judge.progress().has_savers;
+}
+
+bool Membership::may_have_copies() const {
+  return parts_->gossip.has_checkpoints() || parts_->gossip.placed_in() > 0;
+}
 
 std::size_t Membership::news_kept() const { return parts_->gossip.news_kept(); }
 
@@ -552,6 +570,12 @@ void Membership::note_lists_rested(std::uint32_t turnover, Time /*now*/) {
 void Membership::note_told_aside(std::uint32_t seat_changes, Time /*now*/) {
   parts_->gossip.note_told_aside(seat_changes);
 }
+
+void Membership::note_sigterm(Time now) { parts_->stop.note_signal(now); }
+
+void Membership::order_stop(StopCause cause, Time /*now*/) { parts_->stop.order(cause); }
+
+void Membership::finish_stop_stage(StopStage stage, Time /*now*/) { parts_->stop.finish(stage); }
 
 void Membership::close_slots(Time now) {
   if (parts_->termination.is_running()) {

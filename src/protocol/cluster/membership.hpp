@@ -12,6 +12,7 @@
 #include "protocol/health/machine_health.hpp"
 #include "protocol/mirror/placement.hpp"
 #include "protocol/now.hpp"
+#include "protocol/stop_state.hpp"
 #include "wire/control.hpp"
 #include "wire/revocation.hpp"
 
@@ -63,6 +64,7 @@ struct LocalProgress {
   bool holds_output = false;     // see Machine::hold_end(); this one comes and goes
   bool has_mpi_program = false;  // some rank has loaded the library, and so may call MPI_Init
   std::string unfinished_queue;  // one of which this machine is the host, at the job's end
+  bool has_savers = false;       // some rank has made a State or Queue call
 };
 
 struct Verdict {
@@ -162,6 +164,7 @@ class Membership {
     // A machine that joins later is told so too, at the same point among the placements.
     virtual void views_lost() {}
 
+    virtual bool has_folder() { return false; }  // for checkpoints
     // Or has teams. Every later world is then an attempt. An ensemble does not end by itself.
     virtual bool is_ensemble() const { return false; }
     virtual void attempt_changed(WorldId /*world*/) {}  // one that has ranks here may have
@@ -225,6 +228,11 @@ class Membership {
   // By machine. The second gives them only if this is the lowest live one of a majority.
   std::vector<MachineOffer> offers() const;
   std::optional<std::vector<MachineOffer>> offers_if_leading() const;
+  StopState stop_state() const;
+  // Some rank that the world's ranks may exchange messages with has made a State or Queue call.
+  bool world_saves(WorldId world) const;
+  // Of checkpoints or mirrored windows, on this machine.
+  bool may_have_copies() const;
   std::size_t news_kept() const;
   std::size_t amendments_kept() const;
   std::vector<wire::RankNews> news_on(std::uint64_t topic) const;
@@ -293,6 +301,10 @@ class Membership {
   void start_teams(Time now);
   // Closes the slots, and lets the job end although not all teams are done.
   void stop_teams(Time now);
+  // See cluster::Stop for these three.
+  void note_sigterm(Time now);
+  void order_stop(StopCause cause, Time now);
+  void finish_stop_stage(StopStage stage, Time now);
   // No request will choose this machine any more.
   void close_slots(Time now);
   // A store here is in use, and may come to wait for a silent machine: see cluster/absences.cpp.

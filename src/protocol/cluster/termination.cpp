@@ -253,7 +253,7 @@ void Termination::follow_last_saves() {
 void Termination::share_progress() {
   const WorldProgress& progress = judge_.progress();
   const std::array milestones{progress.initialized, progress.tolerant, progress.window_handler,
-                              all_finalized()};
+                              progress.has_savers, all_finalized()};
   if (std::exchange(flooded_, milestones) != milestones) gossip_.flood({.progress = progress});
   const MachineSet& done = all_finalized() ? progress.ended : progress.finalized;
   if (const auto parent = judge_.parent_if_done(done, roster_.final())) {

@@ -95,7 +95,7 @@ class Termination {
   MachineSet gone_before_last_saves_;
   bool progressed_ = false;
   std::deque<std::pair<MachineId, Time>> closes_;  // of connections, since all finalized
-  std::array<bool, 4> flooded_{};
+  std::array<bool, 5> flooded_{};
   std::optional<std::pair<MachineId, bool>> reported_;  // to which parent, and which step
 };
 

@@ -1,0 +1,13 @@
+// What a rank does about a scheduler's SIGTERM, which may strike it and its filters directly.
+#pragma once
+
+namespace tidelock::mpi::port {
+
+// In MPI_Init. Another rank of its world may save, and then needs this one.
+void guard_against_sigterm();
+// The rank makes State or Queue calls.
+void note_saver();
+// For a task of srun that saves checkpoints. If SIGTERM would kill it, it ends only its program.
+void stay_after_sigterm();
+
+}  // namespace tidelock::mpi::port
