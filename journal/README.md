@@ -84,6 +84,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [new-ranks-in-engines](new-ranks-in-engines.md) | Choosing slots, using them again, and the status of a job with several worlds |
 | [attempts-as-worlds](attempts-as-worlds.md) | Where an ensemble's scheduler runs, how an attempt gets its cause, and what a slot's turn-around costs |
 | [teams](teams.md) | Crash-only restarts on the ensemble's scheduler, moves, early expulsion and joining again |
+| [end-of-a-team](end-of-a-team.md) | One rule for teams and members, and how long a team waits for its steps and output |
 | [example-on-teams](example-on-teams.md) | The storm-surge example without its own recovery, and the two designs side by side |
 | [news](news.md) | Telling only those who take part, and dropping what all have heard |
 | [joining](joining.md) | Machines that join and retire, and why the small quorums stay safe |
@@ -667,6 +668,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 
 | Entry | Subject |
 |---|---|
+| [open_window_returns_errors](bugs/open_window_returns_errors.md) | Python's `open_window` undid `mpi4py.rc.errors = "fatal"` |
 | [python-allreduce](bugs/python-allreduce.md) | mpi4py's `comm.allreduce` hung the survivors of a death |
 | [python-dropped-buffers](bugs/python-dropped-buffers.md) | Python freed the buffers of messages that were under way |
 | [python-uncaught](bugs/python-uncaught.md) | An uncaught Python exception hung the job, or crashed its rank |
@@ -735,6 +737,12 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 
 | Entry | Subject |
 |---|---|
+| [drain_kills_script_team](bugs/drain_kills_script_team.md) | A drain killed a team that does not use MPI |
+| [killed_before_init](bugs/killed_before_init.md) | `SIGKILL` before `MPI_Init` ended the job if the model ran under a script |
+| [lone_unfinished](bugs/lone_unfinished.md) | A program without a launcher exited with 0 from an unfinished queue |
+| [silence_ends_job](bugs/silence_ends_job.md) | One short silence, or a cut between two hosts, ended a whole job with teams |
+| [state_calls_excuse_a_crash](bugs/state_calls_excuse_a_crash.md) | A crashed rank gave status 0 in any program that used State |
+| [team_never_ran](bugs/team_never_ran.md) | A team that never reached `MPI_Init` counted as done |
 | [abort_log](bugs/abort_log.md) | A model's log was empty after its `MPI_Abort` |
 | [aborts_behind_a_cut](bugs/aborts_behind_a_cut.md) | Aborts behind a cut ended too much or too little |
 | [after_finalize](bugs/after_finalize.md) | A crash after `MPI_Finalize` gave status 0 |
@@ -791,6 +799,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 
 | Entry | Subject |
 |---|---|
+| [spool_open_to_all](bugs/spool_open_to_all.md) | Other users could read a private job's output in `/tmp` |
+| [team_output_lost](bugs/team_output_lost.md) | A host that crashed just after a team's end took that team's output along |
 | [cut_input](bugs/cut_input.md) | A job that lost `mpiexec` succeeded on part of its input |
 | [dropped_output](bugs/dropped_output.md) | Output vanished when `mpiexec` ended while its reader was behind, and in other ways |
 | [false_spool_loss](bugs/false_spool_loss.md) | A job failed for lost output, though every line was shown |
@@ -812,6 +822,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 
 | Entry | Subject |
 |---|---|
+| [team_steps_unproved](bugs/team_steps_unproved.md) | A team's background steps were lost, or failed, without a word |
 | [bursty_helper](bugs/bursty_helper.md) | A helper that worked in bursts was killed, with status 0 |
 | [chatty_leftover](bugs/chatty_leftover.md) | A leftover that printed for ever kept the job from ending |
 | [drained_filter](bugs/drained_filter.md) | A filter that has read all its input is killed before it writes |
@@ -848,6 +859,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 
 | Entry | Subject |
 |---|---|
+| [reader_holds_ensemble](bugs/reader_holds_ensemble.md) | Anybody who could read a member's output could halt the ensemble |
 | [archived-member-runs-again](bugs/archived-member-runs-again.md) | After a full disk, a done member that was moved away ran again |
 | [background-member](bugs/background-member.md) | A member whose script did not wait for the model was done |
 | [backup-with-later-log](bugs/backup-with-later-log.md) | A backup could call a member done of which it held only the start |

@@ -16,7 +16,7 @@ import operator
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
-from mpi4py import MPI  # type: ignore[import]
+from mpi4py import MPI, rc  # type: ignore[import]
 
 ERR_PROC_FAILED = 101
 ERR_PROC_FAILED_PENDING = 102
@@ -266,7 +266,8 @@ def open_window(
     arguments = _count(size), _clamped(disp_unit, 32), ctypes.c_void_p(info.py2f())
     _check(_library.MPIX_Win_open(_name(name), *arguments, ctypes.byref(handle)))
     win = MPI.Win.f2py(handle.value)
-    win.Set_errhandler(MPI.ERRORS_RETURN)  # as mpi4py does for the windows that it makes
+    if rc.errors == "exception":  # as mpi4py does for the windows that it makes
+        win.Set_errhandler(MPI.ERRORS_RETURN)
     return win
 
 

@@ -104,8 +104,7 @@ def attempt(routine: Routine, large: bool, call: str) -> Iterator[str]:
     yield "try {"
     if "anytime" not in routine.marks:
         yield "  require_running();"
-    # These two count only in a rank that takes a failed one's place.
-    if name.startswith("MPIX_") and name not in ("MPIX_Comm_spare", "MPIX_Comm_get_respawned"):
+    if "handles_failures" in routine.marks:
         yield "  port::note_failure_noticed();"
     if name.startswith("MPIX_Win_") and name != "MPIX_Win_open":
         yield "  note_window_handler(owner);"

@@ -109,6 +109,8 @@ class Loop final : public Engine, Machine::Host {
   void doom_attempt(WorldId id, const protocol::AttemptResult& why) override {
     machine_.doom_attempt(id, why);
   }
+  bool may_pass(WorldId id) override { return machine_.may_pass(id); }
+  bool any_attempt_has_ranks() override { return machine_.any_attempt_has_ranks(); }
   bool is_moving(WorldId id) const override { return machine_.is_moving(id); }
   void stop_teams() override { machine_.stop_teams(); }
   void doubt_attempt(WorldId id, const std::string& why) override {

@@ -18,7 +18,7 @@ using tidelock::AttemptId;
 // Why an attempt did not finish its member. Of several, the last in this list counts.
 enum class AttemptCause : std::uint8_t {
   kNone,
-  kCheck,
+  kCheck,  // for a team, that of its background steps
   kProgram,
   kPrepare,
   kKilled,
@@ -36,10 +36,11 @@ struct AttemptStart {
 };
 
 struct AttemptResult {
-  AttemptCause cause = AttemptCause::kNone;  // none if the member is done
-  bool prepared = false;                     // its prepare command succeeded, or there is none
-  int status = 0;                            // of the program, or of the command that failed
-  std::string reason;                        // for people; may be empty
+  // None if the member is done. A team with none is over, and fails the job if it has a status.
+  AttemptCause cause = AttemptCause::kNone;
+  bool prepared = false;  // its prepare command succeeded, or there is none
+  int status = 0;         // of the program, or of the command that failed
+  std::string reason;     // for people; may be empty
   // Where it failed. The agreed result has this only if that may be why, and the other machines
   // have room for it.
   std::optional<MachineId> suspect;

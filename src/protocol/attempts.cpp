@@ -9,9 +9,9 @@
 namespace tidelock::protocol {
 namespace {
 
-AttemptCause cause_of(AttemptStep step, const Verdict& failure) {
+AttemptCause cause_of(AttemptStep step, const Verdict& failure, bool is_team) {
   if (step == AttemptStep::kPrepare) return AttemptCause::kPrepare;
-  if (step == AttemptStep::kCheck) return AttemptCause::kCheck;
+  if (step == AttemptStep::kCheck || is_team) return AttemptCause::kCheck;
   const bool was_killed = failure.status == 128 + SIGKILL || failure.status == 128 + SIGTERM;
   return was_killed ? AttemptCause::kKilled : AttemptCause::kProgram;
 }
@@ -64,10 +64,8 @@ void Machine::note_in_attempt(LocalWorld& world, const AttemptProgress& more) {
   announce_progress(world);
 }
 
-// No error handler excuses this, and neither does MPI_Finalize. A team may survive other signals
-// than SIGKILL, as any job may.
+// No error handler excuses this, and neither does MPI_Finalize.
 void Machine::note_killed_rank(LocalWorld& world, Rank rank, int signal) {
-  if (has_teams() && signal != SIGKILL) return;
   const std::optional<AttemptState> state = state_of_attempt(world);
   if (!state || state->is_aborted) return;
   const std::string why = formatted("rank {} on {} was killed by signal {} ({})",
@@ -80,6 +78,24 @@ void Machine::note_killed_rank(LocalWorld& world, Rank rank, int signal) {
       {.cause = AttemptCause::kKilled, .status = 128 + SIGKILL, .reason = why, .suspect = self_},
       AttemptProgress::kDoomed};
   note_in_attempt(world, signal == SIGKILL ? doom : flaw);
+}
+
+// Only the other end of a cut may have noticed it, as the host of a mirrored window does.
+void Machine::note_lost_contact(LocalWorld& world) {
+  if (!is_ensemble()) return;
+  note_in_attempt(world,
+                  {{.cause = AttemptCause::kStalled,
+                    .reason = formatted("a rank on {} lost a lock, or contact with a machine",
+                                        directory_.machine(self_).name)}});
+}
+
+bool Machine::may_pass(WorldId id) {
+  const std::optional<AttemptState> state = state_of_attempt(worlds_.at(id));
+  return state && !state->has_failed && !state->progress.has(AttemptProgress::kWarned);
+}
+
+bool Machine::any_attempt_has_ranks() {
+  return ask_membership(std::mem_fn(&Membership::any_attempt_has_ranks));
 }
 
 // Ranks that have all ended by themselves have not been cut short, but their output may hang. And
@@ -116,7 +132,7 @@ void Machine::step_ended(WorldId id, const Verdict& verdict) {
   const AttemptStep step = std::exchange(world.attempt.step, std::nullopt).value();
   if (verdict.status != 0) {
     // After a machine's ranks, those of another may still be saving.
-    note_in_attempt(world, {{.cause = cause_of(step, verdict),
+    note_in_attempt(world, {{.cause = cause_of(step, verdict, has_teams()),
                              .status = verdict.status,
                              .reason = verdict.reason,
                              .suspect = self_},
@@ -188,8 +204,8 @@ void Machine::doubt_attempt(WorldId id, const std::string& why) {
 void Machine::kill_attempt(LocalWorld& world, AttemptCause cause) {
   if (std::exchange(world.attempt.is_killed, true)) return;
   for (LocalRank& rank : world.ranks) rank.dismissed |= !rank.ended;
-  host_.dismiss_world(world.progress.world);
   attempts_->kill_attempt(world.progress.world, cause);
+  host_.dismiss_world(world.progress.world);
 }
 
 bool Machine::advance_attempt(LocalWorld& world, const AttemptState& state) {
@@ -222,12 +238,10 @@ bool Machine::advance_attempt(LocalWorld& world, const AttemptState& state) {
   return true;
 }
 
-// An abort cuts ranks short even if its code is 0.
 void Machine::judge_attempt(LocalWorld& world, const AttemptState& state) {
   const Verdict& verdict = state.verdict.value();
   const AttemptProgress& progress = state.progress;
-  if (verdict.status != 0 || state.is_aborted || progress.has(AttemptProgress::kDoomed) ||
-      progress.has(AttemptProgress::kFlawed)) {
+  if (state.has_failed) {
     world.progress.attempt.merge({{.cause = AttemptCause::kProgram,
                                    .status = verdict.status,
                                    .reason = verdict.reason,

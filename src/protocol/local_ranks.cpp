@@ -138,6 +138,7 @@ void Machine::note(LocalRank& rank, wire::Milestone milestone) {
     }
     return;
   }
+  if (milestone == wire::Milestone::kLostContact) return note_lost_contact(world);
   LocalProgress& progress = world.progress;
   bool& flag = milestone == wire::Milestone::kTolerant        ? progress.tolerant
                : milestone == wire::Milestone::kWindowHandler ? progress.window_handler
@@ -300,6 +301,11 @@ void Machine::follow_last_writes() {
 
 void Machine::note_initial_handler() {
   note(worlds_.at(kFirstWorld).ranks.front(), wire::Milestone::kTolerant);
+}
+
+void Machine::note_leftovers(Rank rank) {
+  LocalWorld& world = world_of(rank);
+  if (!std::exchange(world.progress.leftovers, true)) announce_progress(world);
 }
 
 void Machine::hold_end() {

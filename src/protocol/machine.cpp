@@ -140,7 +140,9 @@ void Machine::rank_failed(const RankEnd& end) {
 void Machine::all_finalized(WorldId world) {
   post([=, this] {
     worlds_.at(world).all_finalized = true;
-    tell(worlds_.at(world), wire::AllFinalized{});
+    if (world == kFirstWorld) judge_queues();
+    const LocalWorld& finalized = worlds_.at(world);
+    tell(finalized, wire::AllFinalized{!finalized.progress.unfinished_queue.empty()});
   });
 }
 

@@ -131,7 +131,7 @@ class Machine : Membership::Host,
   void note_initial_handler();
   void rank_stopped(Rank rank);
   void rank_continued(Rank rank);
-  void note_leftovers(Rank rank) { world_of(rank).progress.leftovers = true; }
+  void note_leftovers(Rank rank);
   // Before a rank's end. Its last output could be lost with this machine, and nobody would know.
   // So the machine neither reports its own end nor retires until that output is accounted for.
   void hold_end();
@@ -156,6 +156,10 @@ class Machine : Membership::Host,
   void order_stop(StopCause cause) { tell_membership(&Membership::order_stop, cause); }
   void finish_stop_stage(StopStage it) { tell_membership(&Membership::finish_stop_stage, it); }
   bool has_finalized(WorldId id) const { return worlds_.at(id).all_finalized; }  // all its ranks
+  // Whether nothing so far keeps it from being done.
+  bool may_pass(WorldId id);
+  // Whether any attempt, on any machine, has a rank that may still run.
+  bool any_attempt_has_ranks();
   // The job is being stopped, so it ends with the attempts that run.
   void stop_teams();
   // Whether the team has been asked to save, so that it can start again elsewhere.
@@ -304,6 +308,7 @@ class Machine : Membership::Host,
   std::optional<AttemptState> state_of_attempt(const LocalWorld& world);
   void note_in_attempt(LocalWorld& world, const AttemptProgress& more);
   void note_killed_rank(LocalWorld& world, Rank rank, int signal);
+  void note_lost_contact(LocalWorld& world);
   void run_step(LocalWorld& world, AttemptStep step);
   void follow_attempts();
   void interrupt_attempt(LocalWorld& world, const AttemptState& state);

@@ -66,6 +66,7 @@ enum class Milestone : std::uint64_t {
   kNoticed,
   kFinalized,
   kWindowHandler,
+  kLostContact,
   kCommunicates,
   kLeft,        // MPI_Finalize is about to return
   kSaves,       // it makes State or Queue calls
@@ -151,7 +152,7 @@ struct Silence {
 
 struct AllFinalized {
   static constexpr Kind kKind = Kind::kAllFinalized;
-  std::uint64_t unused = 0;
+  std::uint64_t has_unfinished_queue = 0;  // exact only in a job of one machine
 };
 
 }  // namespace tidelock::wire

@@ -55,6 +55,7 @@ int main(int argc, char** argv) {
   if (is_retry || !strcmp(argv[1], "late")) MPI_Finalize();
   if (is_retry) return 0;
   if (!strcmp(how, "_exit")) _exit(number);
+  if (!strcmp(how, "abort")) MPI_Abort(MPI_COMM_WORLD, number);
   if (!strcmp(how, "_Exit")) _Exit(number);
   if (!strcmp(how, "quick_exit")) quick_exit(number);
   if (!strcmp(how, "children")) run_children();

@@ -125,9 +125,12 @@ void protect() {
 CASE(works) {
   const int together = static_cast<int>(number("together", ranks));
   if (together == ranks) return work_off();
-  if (together == 1) return work_off(MPI_COMM_SELF);
-  work_off(options.contains("strided") ? split(me % (ranks / together), -me)
-                                       : split(me / together));
+  work_off(together == 1                 ? MPI_COMM_SELF
+           : options.contains("strided") ? split(me % (ranks / together), -me)
+                                         : split(me / together));
+  MPI_Group failed = MPI_GROUP_NULL;  // so that the job succeeds without takers that it has lost
+  CHECK_MPI(MPIX_Comm_get_failed(MPI_COMM_WORLD, &failed));
+  CHECK_MPI(MPI_Group_free(&failed));
 }
 
 CASE(bad_arguments_change_nothing) {

@@ -19,6 +19,7 @@ int team = -1;
 int teams = -1;
 int attempt = -1;
 MPI_Count meetings = 0;
+MPI_Win tickets = MPI_WIN_NULL;
 MPI_Comm company = MPI_COMM_WORLD;  // of those that meet
 
 std::string name() { return "team " + std::to_string(team); }
@@ -46,6 +47,17 @@ void obey(const std::string& verb, int number) {
   if (verb == "raise" && is_last) CHECK_EQ(raise(number), 0);
   if (verb == "err" && is_last) MPI_Send(nullptr, 0, MPI_INT, ranks, 0, MPI_COMM_WORLD);
   if (verb == "evict" && me == 0) MPIX_Comm_evict(MPI_COMM_WORLD, number);
+  if (verb == "open" || verb == "lock")
+    MPIX_Win_open("tickets", sizeof meetings, 1, MPI_INFO_NULL, &tickets);
+  if (verb == "lock") {
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, tickets);
+    MPIX_Win_reclaim_count(tickets, 0, &number);
+    if (number > 0) MPIX_Win_repaired(tickets, 0);
+  }
+  if (verb == "lock" || verb == "put") {
+    MPI_Put(&meetings, 1, MPI_COUNT, 0, 0, 1, MPI_COUNT, tickets);
+    MPI_Win_flush(0, tickets);
+  }
   if (verb == "part") company = MPI_COMM_SELF;
   if (verb == "save") MPIX_State_save(MPI_COMM_WORLD, name().c_str(), number);
   if (verb == "read") say("read '" + std::string(std::istreambuf_iterator(std::cin), {}) + "'");

@@ -15,6 +15,7 @@
 #include "launch/agent/leftovers.hpp"
 #include "launch/agent/other_shares.hpp"
 #include "launch/agent/rank_streams.hpp"
+#include "launch/agent/team_output.hpp"
 #include "launch/agent/uplink.hpp"
 #include "launch/folder/folder_claim.hpp"
 #include "launch/link/job_end_probe.hpp"
@@ -36,8 +37,6 @@ namespace {
 constexpr Time kTurn = 100ms;
 // The most that leftovers get after a job that failed, and filters once the rest has been killed.
 constexpr Time kShortLinger = 2s;
-// A slow reader is not a leftover's fault, but one that prints for ever must not hold the job.
-constexpr int kSlowReaderFactor = 10;
 constexpr Time kJoinWithin = 8s;  // from the start of a new machine's engine
 
 void take_on(const Inheritance& inheritance) {
@@ -171,6 +170,7 @@ class Agent {
       resume_with_others();
       tell_of_following();
       tell_of_output();
+      if (plan_.has_teams()) team_output_.follow(uplink_, *engine_, clock_.running());
       watch_stopped_engine();
       stand_in_for_launcher();
       watch_joining();
@@ -221,7 +221,7 @@ class Agent {
       if (hurried_ || called_off_) {
         left = std::min(left, kShortLinger);
       } else if (spares_pause) {
-        left += printed_ ? held_up - held_up / kSlowReaderFactor : held_up;
+        left += spared_of(held_up, printed_);
       }
     }
   }
@@ -459,6 +459,7 @@ class Agent {
     if (type == "events") uplink_.publish(type, message);
     if (type == "leftover_ended")
       on_leftover({message.at("pid"), message.at("status"), message.at("name")});
+    if (type == "secure_output") team_output_.secure(message, *streams_, uplink_);
     if (type == "no_ranks") judge_.note_end_of_ranks(clock_.running());
     if (type == "ranks_ended") judge_.take_account(message.at("well"), message.at("had_sigterm"));
     if (type == "saving") {
@@ -554,6 +555,7 @@ class Agent {
   std::optional<Signals> step_signals_;
   LeftoverJudge judge_;
   Uplink uplink_;
+  TeamOutput team_output_;
   JobEndProbe job_end_;
   OtherShares others_;
   std::optional<Survey> awake_;

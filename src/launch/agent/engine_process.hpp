@@ -32,6 +32,7 @@ class EngineProcess {
   // This host has had SIGTERM. The ranks are sent one unless they have had it too. The machine
   // ends once its ranks and its copies have gone, or when their time is up.
   void evict();
+  void tell(std::string_view type, Json message) { channel_->send(type, std::move(message)); }
   void signal_ranks(int signal);
   void answer_addition(const Json& answer) { channel_->send("added", answer); }
   // Kills the machine at once, and gives `why` as its outcome.

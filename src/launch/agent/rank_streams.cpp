@@ -16,6 +16,7 @@ namespace tidelock::launch {
 namespace {
 
 constexpr std::size_t kLongestWholeLine = 1 << 20;
+constexpr std::int64_t kPipeful = 65536;
 constexpr Time kPromptDelay = 100ms;
 
 }  // namespace
@@ -80,7 +81,7 @@ void RankStreams::watch(Source& source) {
 
 // When this returns false, errno is EAGAIN unless the stream has ended.
 bool RankStreams::read_some(Source& source) {
-  std::array<char, 65536> buffer;
+  std::array<char, kPipeful> buffer;
   errno = 0;
   const ssize_t count = read(source.pipe.get(), buffer.data(), buffer.size());
   if (count <= 0) return false;
@@ -115,6 +116,17 @@ bool RankStreams::holds_output() {
   return std::ranges::any_of(sources_, [](const Source& source) {
     return !source.unfinished_line.empty() || unread_bytes(source.pipe) > 0;
   });
+}
+
+void RankStreams::flush(Rank first, Rank end) {
+  take_later_pipes();
+  for (Source& source : sources_) {
+    if (source.rank < first || source.rank >= end) continue;
+    // What is left running may print for ever.
+    for (std::int64_t left = unread_bytes(source.pipe); left > 0; left -= kPipeful)
+      read_some(source);
+    pass_on(source, source.unfinished_line.size());
+  }
 }
 
 void RankStreams::drain() {

@@ -36,6 +36,8 @@ class RankStreams {
 
   void tick(Time now);
   bool holds_output();
+  // Passes on all that these ranks have printed so far, even if the sink has no room.
+  void flush(Rank first, Rank end);
   // Passes on all that is left, once the ranks have ended.
   void drain();
 

@@ -126,6 +126,7 @@ void Uplink::publish(const std::string& type, Json message) {
     std::erase_if(records, is_totals);
     if (records.empty()) return;
   }
+  ++taken_;
   if (backlog_.empty() && !launcher_stopped()) return deliver(type, std::move(message));
   backlog_.push({type, std::move(message)});
 }
@@ -133,7 +134,7 @@ void Uplink::publish(const std::string& type, Json message) {
 void Uplink::deliver(const std::string& type, Json message) {
   if (!attended()) {
     write_unacknowledged();
-    return own_transcript().show(type, message);
+    return write_here(delivered_++, type, message);
   }
   const std::size_t bytes =
       type == "output" ? kBytesPerRecord + message["text"].get_ref<const std::string&>().size()
@@ -141,7 +142,17 @@ void Uplink::deliver(const std::string& type, Json message) {
   message["number"] = next_number();
   send(type, message);
   unacknowledged_bytes_ += bytes;
-  unacknowledged_.push_back({published_, type, std::move(message), bytes});
+  unacknowledged_.push_back({published_, type, std::move(message), bytes, delivered_++});
+}
+
+void Uplink::write_here(std::uint64_t place, const std::string& type, const Json& message) {
+  own_transcript().show(type, message);
+  unwritten_.emplace_back(place, own_transcript().console().writer().taken());
+}
+
+std::uint64_t Uplink::written() const {
+  return std::min({delivered_, unacknowledged_.empty() ? delivered_ : unacknowledged_.front().place,
+                   unwritten_.empty() ? delivered_ : unwritten_.front().first});
 }
 
 void Uplink::expect_silence(bool expected) {
@@ -228,14 +239,18 @@ void Uplink::tick() {
     Json kept = backlog_.pop();
     deliver(kept.at(0), std::move(kept.at(1)));
   }
-  if (transcript_) transcript_->tick(read_clock());
+  if (!transcript_) return;
+  transcript_->tick(read_clock());
+  const std::uint64_t written = transcript_->console().writer().written();
+  while (!unwritten_.empty() && unwritten_.front().second <= written) unwritten_.pop_front();
 }
 
 // The launcher may have shown some of it, and a line twice is better than a line lost.
 void Uplink::write_unacknowledged() {
   if (may_answer()) return;
   for (; !unacknowledged_.empty(); unacknowledged_.pop_front()) {
-    own_transcript().show(unacknowledged_.front().type, unacknowledged_.front().message);
+    const Published& kept = unacknowledged_.front();
+    write_here(kept.place, kept.type, kept.message);
   }
   unacknowledged_bytes_ = 0;
 }

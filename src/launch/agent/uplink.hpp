@@ -33,6 +33,9 @@ class Uplink {
   void send(std::string_view type, Json message = Json::object());
   // For "output" and "events".
   void publish(const std::string& type, Json message);
+  // How much has been published, and how much of that has been written there or here.
+  std::uint64_t taken() const { return taken_; }
+  std::uint64_t written() const;
   // Writes a line on this host.
   void say_here(std::string_view line) { own_transcript().console().say(line); }
   // A launcher that has suspended the job is stopped too, and will take up its output in order.
@@ -62,6 +65,7 @@ class Uplink {
     std::string type;
     Json message;
     std::size_t bytes;
+    std::uint64_t place;  // among all that were taken
   };
 
   void connect(Fd socket);
@@ -76,6 +80,7 @@ class Uplink {
   void deliver(const std::string& type, Json message);
   bool nothing_gets_through() const;
   void write_unacknowledged();
+  void write_here(std::uint64_t place, const std::string& type, const Json& message);
   void pass_on_totals(const Json& record);
   Transcript& own_transcript();
   Transcript& open_transcript();  // the same, for what writes no line
@@ -91,6 +96,10 @@ class Uplink {
   std::deque<Published> unacknowledged_;
   Backlog backlog_;
   std::size_t unacknowledged_bytes_ = 0;
+  std::uint64_t taken_ = 0;
+  std::uint64_t delivered_ = 0;  // of those
+  // The places of those that wait for this host's writer, and where each ends in its bytes.
+  std::deque<std::pair<std::uint64_t, std::uint64_t>> unwritten_;
   std::uint64_t published_ = 0;
   std::uint64_t received_ = 0;  // by the launcher, whose reader may have yet to take it
   std::optional<std::uint64_t> probe_;

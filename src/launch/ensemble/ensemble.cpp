@@ -134,6 +134,8 @@ AttemptSetup Ensemble::setup(protocol::AttemptId id) {
   };
   const Time patience = from_seconds(plan_.limits.expel_after_s);
   return {.folder = path_of(id.number),
+          .turns_file = files_->path_of(folder->turns_file()),
+          .turns_byte = static_cast<std::int64_t>(id.token()),
           .environment = environment,
           .make_folder =
               [=] { keep_trying(patience, [&] { folder->make_attempt(name, id.number, made); }); },

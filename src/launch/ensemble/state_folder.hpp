@@ -52,6 +52,7 @@ class StateFolder {
   // 0. `prepared` is as in the member's history.
   std::uint32_t previous(const std::string& member, std::uint32_t number,
                          std::uint32_t prepared = 0);
+  std::string turns_file() const { return drafts_ + "/turns"; }  // see AttemptSetup
   // Fails if the run has lost the folder, or that has no room.
   void try_writing();
   // Whether a later run would know that this attempt has succeeded.

@@ -16,12 +16,13 @@ namespace {
 constexpr std::size_t kLongestWholeLine = 1 << 20;
 constexpr std::size_t kPipeful = 65536;
 
-// NFS appends at the end that a client last saw, unless it holds a lock. A file system that has no
-// locks must append atomically.
-void set_lock(const Fd& file, short type) {
-  struct flock whole {};
-  whole.l_type = type;
-  fcntl(file.get(), F_OFD_SETLKW, &whole);
+// Returns false if another's lock is in the way. A file system that has no locks must append
+// atomically.
+bool set_lock(const Fd& file, int command, short type, off_t start = 0, off_t length = 0) {
+  struct flock range {
+    .l_type = type, .l_start = start, .l_len = length
+  };
+  return fcntl(file.get(), command, &range) == 0 || (errno != EAGAIN && errno != EACCES);
 }
 
 void keep_end(std::string& text) {
@@ -143,9 +144,25 @@ void AttemptThread::write(File& file) {
   if (is_preparing_ && is_removed(file.fd)) file.fd.reset();
   if (!file.fd) open(file);
   if ((is_preparing_ || is_checking_) && !file.fd) return keep_end(file.unwritten);
-  if (is_shared_) set_lock(file.fd, F_WRLCK);
-  note_error(file, write_all(file.fd.get(), std::exchange(file.unwritten, {})));
-  if (is_shared_) set_lock(file.fd, F_UNLCK);
+  const std::string text = std::exchange(file.unwritten, {});
+  note_error(file, is_shared_ ? append_in_turn(file.fd, text) : write_all(file.fd.get(), text));
+}
+
+// Whoever may read the output can lock it, so the turn is a lock on a file that no other user can
+// open. NFS appends at the end that a client last saw. A lock on the output brings that up to date,
+// and its release sends what was written, so without one both are done by hand.
+int AttemptThread::append_in_turn(const Fd& file, std::string_view text) {
+  const AttemptSetup& setup = folder_->setup();
+  if (!turns_) turns_ = Fd(::open(setup.turns_file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  set_lock(turns_, F_OFD_SETLKW, F_WRLCK, setup.turns_byte, 1);
+  const bool is_locked = set_lock(file, F_OFD_SETLK, F_WRLCK);
+  struct statx fresh {};
+  if (!is_locked) statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &fresh);
+  int error = write_all(file.get(), text);
+  if (!is_locked && error == 0 && fdatasync(file.get()) != 0) error = errno;
+  set_lock(file, F_OFD_SETLK, F_UNLCK);
+  set_lock(turns_, F_OFD_SETLK, F_UNLCK, setup.turns_byte, 1);
+  return error;
 }
 
 void AttemptThread::flush() {

@@ -62,6 +62,7 @@ class AttemptThread {
   void pass_on(Source& source, std::size_t length);
   void open(File& file, int flags = 0);
   void write(File& file);
+  int append_in_turn(const Fd& file, std::string_view text);
   void note_error(const File& file, int error);
 
   const std::shared_ptr<AttemptFolder> folder_;
@@ -72,6 +73,7 @@ class AttemptThread {
   std::list<Source> sources_;
   std::list<Fd> lifelines_;
   std::array<File, 2> files_;
+  Fd turns_;
   std::string command_output_;
   bool is_preparing_ = false;
   bool is_checking_ = false;

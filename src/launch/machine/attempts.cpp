@@ -23,7 +23,6 @@ using protocol::Verdict;
 
 constexpr Time kWatchEvery = 100ms;
 constexpr Time kLookForLeftoversEvery = 50ms;
-constexpr Time kTimeForFilters = 2s;
 constexpr Time kStepAfterKill = 400ms;
 // A second SIGTERM may spoil the ranks' saving, and the one that another host has had may be on its
 // way here too.
@@ -117,14 +116,6 @@ void collect(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
       killed.value_or("a process"), plan.hosts[spec.self].name));
 }
 
-// A step may fail because its rank has, and the reason with the higher status is the one told.
-Verdict verdict_on(const Strays& strays, const std::string& host) {
-  const std::optional<EndedChild> stray = strays.failure();
-  if (!stray) return {};
-  const int signal = signal_behind(stray->wait_status);
-  return {signal != 0 ? 128 + signal : 1, describe_failure(*stray, host)};
-}
-
 }  // namespace
 
 Attempts::Attempts(std::shared_ptr<const LaterRanks> machine, MachineId self, RankProcesses& ranks,
@@ -170,6 +161,7 @@ void Attempts::begin_attempt(WorldId world) {
   spec.late_programs = listen_locally(SOCK_NONBLOCK);
   spec.thread = AttemptThread::start(spec.folder, spec.rank_marks.size() < entry.end - entry.first);
   attempts_[world] = {std::make_shared<AttemptSpec>(std::move(spec)), clock_.running()};
+  attempts_[world].strays = AttemptStrays(attempts_[world].spec->rank_marks);
   // One that is put on a slow machine had no other place.
   attempts_[world].leaves_slow = options_.leave_slow && !engine_->health(self_).slowness;
   handlers_.counted(1);
@@ -274,7 +266,7 @@ void Attempts::conclude_step(WorldId world, const Verdict& verdict) {
   if (is_in_doubt) return end_step(world, {.status = 1});
   const bool has_collected = attempt.step == AttemptStep::kCollect && verdict.status == 0;
   end_step(world,
-           has_collected ? verdict_on(attempt.strays, machine_->plan.hosts[self_].name) : verdict);
+           has_collected ? attempt.strays.verdict(machine_->plan.hosts[self_].name) : verdict);
 }
 
 void Attempts::end_step(WorldId world, const Verdict& verdict) {
@@ -328,18 +320,16 @@ void Attempts::rank_moved(Rank rank, pid_t pid) {
 }
 
 void Attempts::child_ended(const EndedChild& child) {
+  advance_clock();
   read_reports();
   for (auto& [world, attempt] : attempts_) {
     if (attempt.command == child.pid) {
       process_ended(attempt);
       return command_ended(world, child.wait_status);
     }
-    for (const auto& [rank, its_mark] : attempt.spec->rank_marks) {
-      if (its_mark != child.mark || *attempt.is_killed || machine_->plan.limits.linger_s == 0)
-        continue;
+    if (!*attempt.is_killed && machine_->plan.limits.linger_s != 0 &&
+        attempt.strays.child_ended(child, clock_.running()))
       process_ended(attempt);
-      attempt.strays.stray_ended(rank, child, clock_.running());
-    }
   }
 }
 
@@ -442,7 +432,9 @@ void Attempts::tick() {
   advance_clock();
   const Time now = clock_.running();
   const auto is_due = [now](const std::optional<Time>& time) { return time && now >= *time; };
+  std::vector<AttemptStrays*> strays;
   for (auto& [world, attempt] : attempts_) {
+    strays.push_back(&attempt.strays);
     const WorldEntry& entry = engine_->directory().world(world);
     if (!attempt.dismiss_at) watch(world, attempt);
     if (attempt.dismiss_at && engine_->world_saves(world)) ranks_.spare(entry.first, entry.end);
@@ -453,7 +445,7 @@ void Attempts::tick() {
     if (is_due(attempt.give_up_step_at) && attempt.step && !attempt.verdict)
       end_step(world, {.status = 1});
   }
-  look_at_strays();
+  AttemptStrays::look_at(strays);
   if (now < next_watch_ || options_.stall_after_s == 0) return;
   next_watch_ = now + kWatchEvery;
   watch_stalls();
@@ -476,21 +468,6 @@ void Attempts::watch(WorldId world, const Attempt& attempt) {
     engine_->stop_attempt(world, AttemptCause::kStalled,
                           formatted("it ran for over {} s (--attempt-timeout)", limit));
   }
-}
-
-// One look serves all attempts, since it takes a list of all of this process's children.
-void Attempts::look_at_strays() try {
-  ProcessMarks marks;
-  for (const auto& [world, attempt] : attempts_) {
-    for (const Rank rank : attempt.strays.unseen()) marks.insert(attempt.spec->rank_marks.at(rank));
-  }
-  if (marks.empty()) return;
-  auto sights = look_at_marked(marks);
-  for (auto& [world, attempt] : attempts_) {
-    for (const Rank rank : attempt.strays.unseen())
-      attempt.strays.seen(rank, sights[attempt.spec->rank_marks.at(rank)]);
-  }
-} catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): collect() meets it too
 }
 
 // A rank's own clock also counts the time for which the run was suspended.

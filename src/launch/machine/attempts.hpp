@@ -2,8 +2,8 @@
 #pragma once
 
 #include "launch/machine/attempt_spec.hpp"
+#include "launch/machine/attempt_strays.hpp"
 #include "launch/machine/rank_processes.hpp"
-#include "launch/machine/strays.hpp"
 
 namespace tidelock::launch {
 
@@ -47,7 +47,7 @@ class Attempts final : public protocol::AttemptHost {
     std::optional<Time> give_up_step_at;       // once it is killed, in case the file system hangs
     Time judge_at{};                           // a SIGTERM until then may explain its last end
     std::optional<protocol::Verdict> verdict;  // of its step, which waits for that
-    Strays strays;
+    AttemptStrays strays;
     bool leaves_slow = false;
     bool had_warning_signal = false;
   };
@@ -75,7 +75,6 @@ class Attempts final : public protocol::AttemptHost {
   bool has_saved(WorldId world, const Attempt& attempt) const;
   void advance_clock();
   void watch(WorldId world, const Attempt& attempt);
-  void look_at_strays();
   void watch_stalls();
 
   const std::shared_ptr<const LaterRanks> machine_;

@@ -10,6 +10,9 @@ namespace tidelock::launch {
 
 struct AttemptSetup {
   std::string folder;  // an absolute path
+  // Its machines take turns at its output by locking this byte of this file.
+  std::string turns_file;
+  std::int64_t turns_byte = 0;
   // These are called on threads that may outlast the engine. They may block, and throw FileError.
   std::function<Strings()> environment;  // NAME=VALUE, for the commands and the ranks
   std::function<void()> make_folder;     // this and the next on the attempt's first machine

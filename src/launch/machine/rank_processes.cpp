@@ -211,6 +211,10 @@ void RankProcesses::conclude(Process& process, int wait_status) {
   // MPI_Init waits for nobody, so a program can end before the engine has heard of it.
   const bool is_wrapped =
       process.attached ? process.inner != 0 : engine_->recorded_status(process.rank).has_value();
+  // An attempt starts again if what its script ran was killed, also before or after the program.
+  if (has_attempts_ && wait_status == W_EXITCODE(128 + SIGKILL, 0) &&
+      (is_wrapped ? status_of_program(process, wait_status) == 0 : !process.attached))
+    wait_status = unwrap_wait_status(wait_status);
   if (!is_wrapped) return set_ended(process, wait_status);
   if (!engine_->rank_has_left(process.rank)) {
     return set_ended(process, was_abandoned ? unwrap_wait_status(wait_status)
@@ -348,10 +352,12 @@ bool RankProcesses::have_all_ended() const {
 void RankProcesses::set_ended(Process& process, int wait_status) {
   if (std::exchange(process.ended, true)) return;
   ended_.push_back(process.rank);
+  // What an attempt takes along is judged with that attempt.
   any_has_failed_ |=
-      wait_status != 0 || (process.attached && !engine_->rank_finalized(process.rank));
+      !has_attempts_ &&
+      (wait_status != 0 || (process.attached && !engine_->rank_finalized(process.rank)));
   handlers_.moved(process.rank, 0);
-  if (have_all_ended() && has_children()) engine_->note_leftovers(process.rank);
+  if (!has_attempts_ && have_all_ended() && has_children()) engine_->note_leftovers(process.rank);
   engine_->rank_ended(process.rank, wait_status);
 }
 
@@ -390,6 +396,12 @@ void RankProcesses::kill_rank(Rank rank) {
     return;
   if (is_ensemble_ && found->second.child != 0) kill(found->second.child, SIGKILL);
   is_ensemble_ ? signal(rank, SIGKILL) : strike(rank, SIGKILL);
+}
+
+void RankProcesses::kill_scripts(Rank first, Rank end) {
+  for (auto each = processes_.lower_bound(first); each != processes_.lower_bound(end); ++each) {
+    if (each->second.inner != 0 && each->second.child != 0) kill(each->second.child, SIGKILL);
+  }
 }
 
 void RankProcesses::signal_all(int signal) {

@@ -55,6 +55,8 @@ class RankProcesses {
   bool strike(Rank rank, int signal);
   // Now, or as soon as it has started.
   void kill_rank(Rank rank);
+  // Ahead of their programs, after which they would run their next commands.
+  void kill_scripts(Rank first, Rank end);
   void signal_all(int signal);
   // Asks each running rank to end, unless it has been asked before.
   void dismiss(Rank first = 0, Rank end = kMostRanks);
@@ -72,8 +74,6 @@ class RankProcesses {
   void note_job_ending() { job_is_ending_ = true; }
   // Whether each rank here has run its course, so that none has taken others along with it.
   bool have_all_ended_well() const { return have_all_ended() && !any_has_failed_; }
-  // Of a team, whose ranks here may have ended well.
-  void note_failure() { any_has_failed_ = true; }
   // Once the engine has returned: dismisses the ranks that are left, and gives them a moment.
   void terminate();
 

@@ -12,6 +12,8 @@ namespace tidelock::launch {
 
 // The longest that a signal takes to show, after another effect of the same act.
 inline constexpr Time kSignalLag = 250ms;
+// To finish, once nothing more will be written to them.
+inline constexpr Time kTimeForFilters = 2s;
 
 class Strays {
  public:

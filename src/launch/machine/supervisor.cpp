@@ -80,7 +80,12 @@ class MachineSupervisor final : public engine::Supervisor {
         events_(plan, parts.self) {
     if (!plan.has_teams()) return;
     teams_.emplace(later_, self_, std::move(parts.ranks), ranks_, events_,
-                   [this] { agent_.send("terminated"); });
+                   TeamAttempts::Handlers{
+                       [this] { agent_.send("terminated"); },
+                       [this](WorldId world, Rank first, Rank end) {
+                         agent_.send("secure_output",
+                                     {{"world", number_of(world)}, {"first", first}, {"end", end}});
+                       }});
   }
 
   void start(engine::Engine& engine) override {
@@ -306,6 +311,9 @@ class MachineSupervisor final : public engine::Supervisor {
     if (type == "warn" && (!teams_ || teams_->is_stopped() || message.at("signalled")))
       ranks_.warn(message.at("signalled"));
     if (type == "job_ending") prepare_for_end(message.at("verdict"));
+    if (teams_ && type == "output_safe") teams_->output_is_safe(message.at("world"));
+    if (teams_ && type == "output_held_up")
+      teams_->output_was_held_up(from_seconds(message.at("seconds")));
     if (type == "added") desk_->take_result(message);
     if (type == "close_slots") engine_->close_slots();
     if (type == "output_lost" && !attempts_) engine_->note_lost_output();
@@ -323,9 +331,9 @@ class MachineSupervisor final : public engine::Supervisor {
       engine_->abort_job({kTimeLimitStatus, verdict.at("reason")});
   }
 
-  // A launcher on this host cannot be cut from it, and an ensemble's output is in its folder.
+  // A launcher on this host cannot be cut from it, and an attempt sees to its own output.
   void hold_end(Rank rank) {
-    if (plan_.hosts[self_].local || attempts_) return;
+    if (plan_.hosts[self_].local || plan_.has_attempts()) return;
     engine_->hold_end();
     agent_.send("end_held", {{"hold", ++holds_}, {"finalized", engine_->rank_finalized(rank)}});
   }
@@ -333,7 +341,7 @@ class MachineSupervisor final : public engine::Supervisor {
   void other_child_ended(const EndedChild& child) {
     if (attempts_) {
       attempts_->child_ended(child);
-    } else {
+    } else if (!teams_ || !teams_->child_ended(child)) {
       agent_.send("leftover_ended",
                   {{"pid", child.pid}, {"status", child.wait_status}, {"name", child.name}});
     }

@@ -5,7 +5,6 @@
 
 #include "base/format.hpp"
 #include "launch/link/pulse.hpp"
-#include "launch/machine/strays.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -19,12 +18,12 @@ constexpr Time kTimeToAsk = 1s;  // from a drain until the teams that offer save
 
 TeamAttempts::TeamAttempts(std::shared_ptr<const LaterRanks> machine, MachineId self,
                            std::vector<RankSpec> first, RankProcesses& ranks, EventRecorder& events,
-                           std::function<void()> terminated)
+                           Handlers handlers)
     : machine_(std::move(machine)),
       self_(self),
       ranks_(ranks),
       events_(events),
-      terminated_(std::move(terminated)),
+      handlers_(std::move(handlers)),
       scheduler_(machine_->plan.job().teams, *this) {
   for (RankSpec& spec : first) first_[spec.rank] = std::move(spec);
 }
@@ -35,7 +34,7 @@ void TeamAttempts::start(engine::Engine& engine) {
   signals_.emplace(engine.poller(), std::initializer_list<int>{SIGTERM}, [this](int) {
     had_sigterm_ = true;
     expect_close();
-    terminated_();
+    handlers_.terminated();
   });
 }
 
@@ -50,9 +49,10 @@ ProcessMark TeamAttempts::mark_of_rank(Rank rank) const {
 }
 
 void TeamAttempts::begin_attempt(WorldId world) {
-  Attempt& attempt = attempts_[world];
+  std::map<Rank, ProcessMark> marks;
   for (const Rank rank : engine_->directory().ranks_of(world, self_))
-    attempt.marks.insert(mark_of_rank(rank));
+    marks[rank] = mark_of_rank(rank);
+  attempts_[world].remains = {std::move(marks), from_seconds(machine_->plan.limits.linger_s)};
 }
 
 void TeamAttempts::end_attempt(WorldId world) {
@@ -82,14 +82,39 @@ void TeamAttempts::rank_ended(Rank rank) {
   if (found == attempts_.end()) return;
   clock_.advance();
   found->second.judge_at = clock_.running() + kSignalLag;
+  found->second.remains.strays.rank_ended(rank, clock_.running());
   signals_->take_all();
   if (had_sigterm_ && !found->second.is_killed) note_signal(found->first);
+}
+
+// Only the agent can tell whether a signal other than SIGTERM was sent to the whole host.
+bool TeamAttempts::child_ended(const EndedChild& child) {
+  clock_.advance();
+  for (auto& [world, attempt] : attempts_) {
+    if (attempt.is_killed || !attempt.remains.strays.child_ended(child, clock_.running())) continue;
+    attempt.judge_at = clock_.running() + kSignalLag;
+    constexpr std::array kJudgedHere{0, SIGKILL, SIGTERM, SIGPIPE};
+    return std::ranges::count(kJudgedHere, signal_behind(child.wait_status)) > 0;
+  }
+  return child.mark && child.mark != mark_of(getpid());  // of an attempt that was ended
+}
+
+void TeamAttempts::output_is_safe(WorldId world) {
+  const auto found = attempts_.find(world);
+  if (found == attempts_.end()) return;
+  found->second.is_output_safe = true;
+  judge(world);
+}
+
+void TeamAttempts::output_was_held_up(Time time) {
+  for (auto& [world, attempt] : attempts_) attempt.remains.spare(time);
 }
 
 // A scheduler may signal children before their parents. So the ends of ranks are taken for their
 // own only if this process has had no SIGTERM a moment later.
 void TeamAttempts::run_step(WorldId world, protocol::AttemptStep /*step*/) {
   attempts_.at(world).awaits_judgement = true;
+  attempts_.at(world).looked_at = clock_.running();
   errands_.post([=, this] { judge(world); });
 }
 
@@ -97,11 +122,31 @@ void TeamAttempts::judge(WorldId world) {
   const auto found = attempts_.find(world);
   if (found == attempts_.end() || !found->second.awaits_judgement) return;
   Attempt& attempt = found->second;
+  if (awaits_remains(world, attempt)) return;
   if (clock_.running() < attempt.judge_at && !attempt.is_struck && !attempt.dismiss_at) return;
   signals_->take_all();
   if (had_sigterm_ && !attempt.is_struck) note_signal(world);
   attempt.awaits_judgement = false;
-  engine_->step_ended(world, {});
+  engine_->step_ended(world, attempt.remains.verdict(machine_name(self_)));
+}
+
+bool TeamAttempts::awaits_remains(WorldId world, Attempt& attempt) {
+  using enum TeamRemains::Outlook;
+  if (attempt.is_killed || is_stopped_) return false;
+  const bool may_pass = engine_->may_pass(world);
+  const TeamRemains::Outlook outlook =
+      may_pass ? (do_ranks_run_ ? kRanksRun : kLast) : (attempt.dismiss_at ? kWarned : kFailed);
+  const Time elapsed = clock_.running() - std::exchange(attempt.looked_at, clock_.running());
+  const Directory& directory = engine_->directory();
+  if (attempt.remains.awaits_steps(outlook, elapsed)) {
+    if (attempt.remains.strays.any_left())
+      engine_->note_leftovers(directory.ranks_of(world, self_).front());
+    return true;
+  }
+  if (!may_pass) return false;
+  if (!std::exchange(attempt.secures_output, true))
+    handlers_.secure_output(world, directory.world(world).first, directory.world(world).end);
+  return !attempt.is_output_safe;
 }
 
 // The SIGTERM that another host has had may be on its way here too.
@@ -113,10 +158,16 @@ void TeamAttempts::warn_attempt(WorldId world, AttemptCause /*cause*/) {
 void TeamAttempts::kill_attempt(WorldId world, AttemptCause cause) {
   Attempt& attempt = attempts_.at(world);
   attempt.is_killed = true;
-  ranks_.note_failure();
   attempt.is_struck = cause >= AttemptCause::kKilled;
   if (!attempt.is_struck || is_stopped_) return;
-  strays_.merge(attempt.marks);
+  const WorldEntry& entry = engine_->directory().world(world);
+  ranks_.kill_scripts(entry.first, entry.end);
+  doom_strays(world);
+}
+
+void TeamAttempts::doom_strays(WorldId world) {
+  for (const Rank rank : engine_->directory().ranks_of(world, self_))
+    strays_.insert(mark_of_rank(rank));
   errands_.post([this] { kill_strays(); });
 }
 
@@ -137,6 +188,7 @@ void TeamAttempts::team_started(WorldId world) { events_.team_started(world); }
 
 void TeamAttempts::team_ended(WorldId world, const protocol::AttemptResult& result) {
   events_.team_ended(world, result);
+  if (result.cause >= AttemptCause::kKilled && !is_stopped_) doom_strays(world);
 }
 
 void TeamAttempts::team_waits(std::uint32_t team) {
@@ -178,6 +230,11 @@ void TeamAttempts::tick() {
   const Time now = clock_.running();
   if (drain_at_ && now >= *drain_at_ && !is_stopped_ && !engine_->health(self_).draining)
     engine_->set_draining(self_, true);
+  std::vector<AttemptStrays*> strays;
+  for (auto& [world, attempt] : attempts_) {
+    if (!attempt.is_killed) strays.push_back(&attempt.remains.strays);
+  }
+  AttemptStrays::look_at(strays);
   for (auto& [world, attempt] : attempts_) {
     judge(world);
     if (!attempt.dismiss_at && is_to_stop(world)) note_signal(world);
@@ -191,6 +248,8 @@ void TeamAttempts::tick() {
   if (now < next_watch_) return;
   next_watch_ = now + kWatchEvery;
   watch_pauses();
+  const auto is_waiting = [](const auto& each) { return each.second.awaits_judgement; };
+  do_ranks_run_ = std::ranges::none_of(attempts_, is_waiting) || engine_->any_attempt_has_ranks();
 }
 
 // The time for which the whole job was suspended is no part of a rank's pause.

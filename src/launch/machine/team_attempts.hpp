@@ -4,6 +4,7 @@
 #include "launch/machine/event_recorder.hpp"
 #include "launch/machine/later_ranks.hpp"
 #include "launch/machine/rank_processes.hpp"
+#include "launch/machine/team_remains.hpp"
 #include "launch/system/errands.hpp"
 #include "protocol/ensemble/scheduler.hpp"
 
@@ -11,11 +12,16 @@ namespace tidelock::launch {
 
 class TeamAttempts final : public protocol::AttemptHost, protocol::ensemble::Scheduler::Host {
  public:
-  // `first` are this machine's ranks of the first attempts. `terminated` is called when the
-  // engine's process has had SIGTERM.
+  struct Handlers {
+    std::function<void()> terminated;  // the engine's process has had SIGTERM
+    // output_is_safe() must follow, once all that these ranks have printed has been written.
+    std::function<void(WorldId, Rank first, Rank end)> secure_output;
+  };
+
+  // `first` are this machine's ranks of the first attempts.
   TeamAttempts(std::shared_ptr<const LaterRanks> machine, MachineId self,
                std::vector<RankSpec> first, RankProcesses& ranks, EventRecorder& events,
-               std::function<void()> terminated);
+               Handlers handlers);
 
   void start(engine::Engine& engine);
   void tick();
@@ -33,13 +39,20 @@ class TeamAttempts final : public protocol::AttemptHost, protocol::ensemble::Sch
   std::function<RankSpec()> specify_rank(Rank rank);
   // Before the engine is told: one that exits with 0 on SIGTERM has not finished.
   void rank_ended(Rank rank);
+  // For a child that is no rank. Returns whether the agent need not judge it.
+  bool child_ended(const EndedChild& child);
+  void output_is_safe(WorldId world);
+  void output_was_held_up(Time time);
 
  private:
   struct Attempt {
-    ProcessMarks marks;
+    TeamRemains remains;
+    Time looked_at{};
     Time judge_at{};  // a SIGTERM until then may explain its last end
     std::optional<Time> dismiss_at;
     bool awaits_judgement = false;
+    bool secures_output = false;
+    bool is_output_safe = false;
     bool is_killed = false;
     bool is_struck = false;  // and so will start again
   };
@@ -60,16 +73,18 @@ class TeamAttempts final : public protocol::AttemptHost, protocol::ensemble::Sch
 
   ProcessMark mark_of_rank(Rank rank) const;
   void judge(WorldId world);
+  bool awaits_remains(WorldId world, Attempt& attempt);
   bool is_to_stop(WorldId world) const;
   void note_signal(WorldId world);
   void watch_pauses();
+  void doom_strays(WorldId world);
   void kill_strays();
 
   const std::shared_ptr<const LaterRanks> machine_;
   const MachineId self_;
   RankProcesses& ranks_;
   EventRecorder& events_;
-  const std::function<void()> terminated_;
+  const Handlers handlers_;
   engine::Engine* engine_ = nullptr;
   RunningClock clock_{read_clock, 1s};
   protocol::ensemble::Scheduler scheduler_;
@@ -80,6 +95,7 @@ class TeamAttempts final : public protocol::AttemptHost, protocol::ensemble::Sch
   ProcessMarks strays_;  // of killed attempts, whose other processes are yet to be killed
   std::optional<Time> drain_at_;
   Time next_watch_{};
+  bool do_ranks_run_ = true;  // on any machine
   bool had_sigterm_ = false;  // this process itself, and so perhaps all of the host's
   bool is_closed_ = false;
   bool are_ranks_signalled_ = false;

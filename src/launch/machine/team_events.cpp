@@ -32,7 +32,9 @@ void EventRecorder::team_started(WorldId world) { record_of_team("team_started",
 void EventRecorder::team_ended(WorldId world, const protocol::AttemptResult& result) {
   Json* entry = record_of_team("team_ended", world);
   if (entry == nullptr) return;
-  entry->update({{"cause", name_of(protocol::ensemble::ending_for(result.cause))},
+  using enum protocol::AttemptCause;
+  const auto cause = result.cause == kNone && result.status != 0 ? kProgram : result.cause;
+  entry->update({{"cause", name_of(protocol::ensemble::ending_for(cause))},
                  {"status", result.status},
                  {"reason", result.reason}});
 }

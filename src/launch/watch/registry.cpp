@@ -45,8 +45,9 @@ fs::path private_folder() {
   struct stat about {};
   checked(lstat(folder.c_str(), &about), folder.c_str());
   if (!S_ISDIR(about.st_mode) || about.st_uid != geteuid() || (about.st_mode & 022) != 0) {
-    throw std::runtime_error(
-        formatted("{} is not a directory that only this user can write", folder.string()));
+    throw std::runtime_error(formatted(
+        "{} is not a directory that only this user can write; set TIDELOCK_RUN_DIR to one",
+        folder.string()));
   }
   return folder;
 }

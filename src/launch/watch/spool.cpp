@@ -6,12 +6,16 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <random>
 
 #include "base/format.hpp"
 #include "launch/system/files.hpp"
 
 namespace tidelock::launch {
 namespace {
+
+// The user chose neither the file nor its folder, and may have sent the output to a private place.
+constexpr mode_t kOwnerOnly = 0600;
 
 // The ranks' own files come first. Some file systems allocate past the limit on a file's size, and
 // then refuse the write.
@@ -27,11 +31,15 @@ std::size_t room_to_spare(const Fd& file) {
 // With a key file, the name is the same in each run, so another user may have made that file.
 Fd open_own_file(const std::string& path) {
   constexpr int kFlags = O_WRONLY | O_APPEND | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
-  Fd file(open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0666));
+  Fd file(open(path.c_str(), kFlags | O_CREAT | O_EXCL, kOwnerOnly));
   if (file || errno != EEXIST) return file;
   file = Fd(open(path.c_str(), kFlags));
   struct stat about {};
-  if (!file || (fstat(file.get(), &about) == 0 && about.st_uid == geteuid())) return file;
+  if (!file) return file;
+  if (fstat(file.get(), &about) == 0 && about.st_uid == geteuid()) {
+    fchmod(file.get(), kOwnerOnly);
+    return file;
+  }
   file.reset();
   errno = EACCES;
   return file;
@@ -47,7 +55,7 @@ Spool::~Spool() {
 // The preferred folder is tried last, since it may be on a server that hangs.
 void Spool::reserve(std::size_t bytes) {
   for (auto folder = folders_.rbegin(); folder != folders_.rend() && !reserve_; ++folder) {
-    Fd file(open(folder->c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0666));
+    Fd file(open(folder->c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, kOwnerOnly));
     if (!file) continue;
     const std::size_t taken = std::min(bytes, room_to_spare(file));
     if (fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(taken)) != 0) continue;
@@ -85,11 +93,15 @@ int Spool::write_in_a_folder(std::string_view text) {
   return first_error;
 }
 
+// An earlier run or another user may have taken the plain name.
 bool Spool::name_reserve() {
   const std::string source = formatted("/proc/self/fd/{}", reserve_.get());
-  const std::string path = formatted("{}/{}.more", reserve_folder_, name_);
-  uses_reserve_ =
-      reserve_ && linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0;
+  const std::string plain = formatted("{}/{}.more", reserve_folder_, name_);
+  const auto link_as = [&](const std::string& path) {
+    return linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0;
+  };
+  uses_reserve_ = reserve_ && (link_as(plain) ||
+                               link_as(formatted("{}.{:08x}", plain, std::random_device()())));
   return uses_reserve_;
 }
 

@@ -96,6 +96,8 @@ int record(const Error& error) {
   has_had_error = true;
   remember(error);
   if (is_fault_class(error.error_class())) port::note_failure_noticed();
+  if (error.error_class() == MPIX_ERR_UNREACHABLE || error.error_class() == MPIX_ERR_LOCK_LOST)
+    port::note_lost_contact();
   return error.error_class();
 }
 

@@ -189,6 +189,11 @@ void note_failure_noticed() {
   if (!holds_back_noticed) note_once(noted, wire::Milestone::kNoticed);
 }
 
+void note_lost_contact() {
+  static bool noted = false;
+  note_once(noted, wire::Milestone::kLostContact);
+}
+
 void hold_back_noticed() { holds_back_noticed = true; }
 
 void pass_on_noticed() {

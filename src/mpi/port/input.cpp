@@ -13,6 +13,7 @@
 #include "mpi/port/news.hpp"
 #include "mpi/port/patience.hpp"
 #include "mpi/port/reserve.hpp"
+#include "mpi/port/singleton.hpp"
 #include "mpi/port/threads.hpp"
 #include "mpi/port/unhurried.hpp"
 #include "mpi/port/waiting.hpp"
@@ -99,6 +100,8 @@ void dispatch(const wire::Record& record) {
     on_world_answer(record.as<wire::WorldAnswer>().value());
   } else if (kind == Kind::kAllFinalized) {
     all_finalized = true;
+    if (!channel.launched && record.as<wire::AllFinalized>().value().has_unfinished_queue != 0)
+      fail_at_exit("the job left a queue unfinished");
   } else {
     hear(record);
     if (kind == Kind::kMachineChanged) spread_news();  // each change, since one may undo another

@@ -130,7 +130,8 @@ bool revoked(ContextId context);
 void note_error_handler_set();   // the program chose a handler other than the fatal default
 void note_window_handler_set();  // the same for a window, or an MPIX_Win_ call
 void note_communication();       // the program is past the point at which handlers are usually set
-void note_failure_noticed();     // the program got an MPIX_ error or called an MPIX_ function
+void note_failure_noticed();     // the program got an MPIX_ error, or made a call for failures
+void note_lost_contact();        // a call has failed for a silence, a cut or a pause
 
 // Surrounds a call, and nests. It holds the library lock after enable_threads(). While
 // there is work for the deputy, it keeps that out too.

@@ -108,6 +108,18 @@ void take_engine(pid_t engine, const char* settings) {
   prctl(PR_SET_PTRACER, engine);  // so that it may serve windows in this process's memory
 }
 
+// glibc goes on with the remaining handlers if one of them calls exit().
+void fail_at_exit(const char* reason) {
+  static const pid_t rank = getpid();
+  static const char* const told = reason;
+  const auto fail = [](int status, void* /*unused*/) {
+    if (status != EXIT_SUCCESS || getpid() != rank) return;
+    fmt::print(stderr, "tidelock: {}\n", told);
+    std::exit(EXIT_FAILURE);
+  };
+  on_exit(fail, nullptr);
+}
+
 bool start_without_mpiexec() {
   if (!is_in_srun_shell()) {
     if (is_offered_pmi() && !was_started_by_rank()) {

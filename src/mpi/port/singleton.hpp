@@ -16,6 +16,8 @@ namespace tidelock::mpi::port {
 // ends with it. Throws std::runtime_error, with advice, if it is one of several that cannot find
 // each other.
 bool start_without_mpiexec();
+// Such a process's status is the job's. This gives it 1 in place of 0, as mpiexec would.
+void fail_at_exit(const char* reason);
 
 // Its steps. The socket that run_mpiexec() returns leads to that command's standard input.
 std::string find_mpiexec();

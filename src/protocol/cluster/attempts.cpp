@@ -17,20 +17,13 @@ void LaterWorlds::follow_attempt(WorldId id, World& world, Time now) {
                           .reason = formatted("{} {}", directory_.machine(lost).name, how)},
                          AttemptProgress::kDoomed});
   }
-  // Where the job does not wait out a silence, calls fail for it. The model may yet cope, and pass.
-  const auto silent =
-      (judge.has_ranks() - roster_.live() - roster_.final() - judge.progress().finalized)
-          .find_first();
-  const Time hold_limit = directory_.start().hold_limit;
   const bool is_team = directory_.start().has_teams();
-  if (world.is_here && silent != MachineSet::npos && !world.abort &&
-      (is_team || (hold_limit != 0s && hold_limit < roster_.expel_after()) ||
-       has_window_handler())) {
-    const AttemptProgress before = world.attempt;
-    world.attempt.merge(
-        {{.cause = is_team ? AttemptCause::kStalled : AttemptCause::kMachine,
-          .reason = formatted("{} was silent for a while", directory_.machine(silent).name)}});
-    world.must_report |= world.attempt != before;
+  if (world.is_here) {
+    const auto silent =
+        (judge.has_ranks() - roster_.reachable() - roster_.final() - judge.progress().finalized)
+            .find_first();
+    if (silent != MachineSet::npos) note_silence(world, silent);
+    if (is_team && !roster_.has_majority()) note_silence(world, self_);
   }
   if (world.is_here && !world.abort && world.attempt.has(AttemptProgress::kDoomed)) {
     const bool had_news = world.must_report;
@@ -43,11 +36,47 @@ void LaterWorlds::follow_attempt(WorldId id, World& world, Time now) {
     calls_.emplace_back([=, this] { host_.attempt_changed(id); });
 }
 
+// Where the job does not wait out a silence, calls fail for it. The model may yet cope, and pass.
+void LaterWorlds::note_silence(World& world, MachineId silent) {
+  const Time hold_limit = directory_.start().hold_limit;
+  const bool is_team = directory_.start().has_teams();
+  const bool fails_calls =
+      is_team || (hold_limit != 0s && hold_limit < roster_.expel_after()) || has_window_handler();
+  if (world.abort || !fails_calls) return;
+  const AttemptProgress before = world.attempt;
+  world.attempt.merge(
+      {{.cause = is_team ? AttemptCause::kStalled : AttemptCause::kMachine,
+        .reason = formatted("{} was silent for a while", directory_.machine(silent).name)}});
+  world.must_report |= world.attempt != before;
+}
+
+// The others have found this machine silent, which it never does itself.
+void LaterWorlds::note_own_silence() {
+  if (!directory_.start().has_teams()) return;
+  for (const auto& [id, world] : here_) note_silence(*change(id), self_);
+}
+
+// The one rule for teams and members. An abort cuts ranks short even if its code is 0.
+bool LaterWorlds::has_failed(const World& world) const {
+  return world.abort || world.attempt.has(AttemptProgress::kDoomed) ||
+         world.attempt.has(AttemptProgress::kFlawed) ||
+         (!is_at_work(world) && verdict_on(world).status != 0);
+}
+
+bool LaterWorlds::any_attempt_has_ranks() const {
+  return std::ranges::any_of(running_, [this](const auto& each) {
+    const ExitJudge& judge = each.second.watch.judge;
+    MachineSet left_behind = judge.progress().leftovers;
+    left_behind.resize(judge.has_ranks().size());
+    return !judge.has_ranks().is_subset_of(judge.progress().ended | left_behind | roster_.final());
+  });
+}
+
 std::optional<AttemptState> LaterWorlds::attempt_state(WorldId id) const {
   const auto found = running_.find(id);
   if (found == running_.end()) return std::nullopt;
   const World& world = found->second;
-  AttemptState state{world.attempt, world.abort.has_value()};
+  AttemptState state{world.attempt, world.abort.has_value(), has_failed(world)};
   if (world.watch.missing(roster_).reset(self_).none()) state.verdict = verdict_on(world);
   return state;
 }
@@ -88,18 +117,36 @@ AttemptResult LaterWorlds::result_of(WorldId id, const World& world) const {
   return result;
 }
 
-// No machine of a team has more to do after its ranks, so whoever has all their ends can judge.
-// A pause or a silence only explains a failure.
+// No machine of a team has more to do after its own end, so whoever has all their ends can judge.
+// A pause or a silence only explains a failure. As in any job, a background step that has failed
+// cuts no other rank short.
 AttemptResult LaterWorlds::result_of_team(const World& world) const {
+  const bool is_warned = world.attempt.has(AttemptProgress::kWarned);
+  if (!has_failed(world) && !is_warned) return {};
   const Verdict verdict = verdict_on(world);
-  const bool is_cut_short = world.abort || world.attempt.has(AttemptProgress::kWarned) ||
-                            world.attempt.has(AttemptProgress::kDoomed);
-  if (verdict.status == 0 && !is_cut_short) return {};
   AttemptProgress all = world.attempt;
-  all.merge({{.cause = AttemptCause::kProgram, .reason = verdict.reason}});
-  if (all.result.status == 0) all.result.status = verdict.status != 0 ? verdict.status : 1;
+  if (verdict.status != 0 || world.abort || is_warned || all.has(AttemptProgress::kDoomed))
+    all.merge({{.cause = AttemptCause::kProgram, .reason = verdict.reason}});
+  if (all.result.cause == AttemptCause::kCheck) all.result.cause = AttemptCause::kNone;
+  if (all.result.status == 0) {
+    const auto loss = world.watch.judge.loss(roster_.final(), roster_.crashed());
+    all.result.status = verdict.status != 0 ? verdict.status : loss ? loss->status : 1;
+  }
   all.result.suspect.reset();
   return all.result;
+}
+
+// Teams are one program. So if any has called MPI_Init, one that has not did none of its work, and
+// a pipe in its script has hidden that. It may well end before the others have come so far.
+void LaterWorlds::team_ended(const WorldEnd& end) {
+  any_team_used_mpi_ |= end.has_used_mpi;
+  const AttemptResult& result = end.attempt.value();
+  if (result.cause != AttemptCause::kNone) return;
+  --teams_left_;
+  const std::uint32_t team = AttemptId::of(directory_.world(end.world)).member;
+  if (!end.has_used_mpi && !team_without_mpi_) team_without_mpi_ = team;
+  if (result.status != 0 && first_flaw_.status == 0)
+    first_flaw_ = {result.status, formatted("team {} failed: {}", team, result.reason)};
 }
 
 // All machines hear every report, and a loss may strike a hundred teams on each of a dozen. So a

@@ -42,7 +42,7 @@ void fields(auto& io, Is<AttemptResult> auto& s) {
   io(s.cause, s.prepared, s.status, s.reason, s.suspect, s.progressed);
 }
 void fields(auto& io, Is<WorldEnd> auto& s) {
-  io(s.world, s.status, s.reason, s.is_loss, s.attempt);
+  io(s.world, s.status, s.reason, s.is_loss, s.attempt, s.has_used_mpi);
 }
 void fields(auto& io, Is<ViewProposal> auto& s) {
   io(s.view, s.number, s.accepting, s.prior, s.crashed, s.voters, s.value);

@@ -55,6 +55,7 @@ struct WorldEnd {
   std::string reason;
   bool is_loss = false;  // its only fault, which the survivors of other worlds may have made good
   std::optional<AttemptResult> attempt;  // in an ensemble, where it takes the reason's place
+  bool has_used_mpi = false;
 };
 
 // A machine that is yet to be added.

@@ -53,6 +53,8 @@ class ExitJudge {
   // are in `done`. Gossip would bring the progress to the root too, but not within milliseconds.
   std::optional<MachineId> parent_if_done(const MachineSet& done, const MachineSet& final) const;
 
+  // The most telling loss of a rank or a machine, even if it is excused.
+  std::optional<Verdict> loss(const MachineSet& final, const MachineSet& crashed) const;
   // The verdict on a program without error handlers, if it has lost a rank or a machine.
   std::optional<Verdict> fatal_loss(const MachineSet& final, const MachineSet& crashed) const;
   // The verdict for an abort. One that follows a death takes that death's status.
@@ -73,7 +75,6 @@ class ExitJudge {
   std::optional<OutlivedLosses> checked_outlived(const MachineSet& final) const;
   MachineSet lost_machines(const MachineSet& final) const;
   std::optional<LostMachine> lost_machine(const MachineSet& final, const MachineSet& crashed) const;
-  std::optional<Verdict> loss(const MachineSet& final, const MachineSet& crashed) const;
   void forget_released_ends();
   void note_exit(MachineId machine, std::int32_t code);
   const std::string& name(MachineId machine) const { return directory_.machine(machine).name; }

@@ -48,17 +48,24 @@ bool LaterWorlds::has_ranks_running_here() const {
       here_, [](const auto& each) { return !each.second.watch.judge.local().all_ended; });
 }
 
+bool LaterWorlds::is_at_work(const World& world) const {
+  const ExitJudge& judge = world.watch.judge;
+  return !judge.has_ranks().is_subset_of(judge.progress().finalized | roster_.final());
+}
+
 bool LaterWorlds::any_at_work() const {
-  return std::ranges::any_of(running_, [this](const auto& each) {
-    const ExitJudge& judge = each.second.watch.judge;
-    return !judge.has_ranks().is_subset_of(judge.progress().finalized | roster_.final());
-  });
+  return std::ranges::any_of(running_,
+                             [this](const auto& each) { return is_at_work(each.second); });
 }
 
 Verdict LaterWorlds::verdict() const {
   if (teams_left_ > 0) {
     return {kUnfinishedStatus, formatted("the job was stopped before {} of its {} teams were done",
                                          teams_left_, directory_.start().teams.count)};
+  }
+  if (first_flaw_.status == 0 && team_without_mpi_ && any_team_used_mpi_) {
+    return {1, formatted("team {} ended without calling MPI_Init, which other ranks of the job did",
+                         *team_without_mpi_)};
   }
   return first_flaw_.status != 0 || first_.makes_losses_good(roster_.final()) ? first_flaw_
                                                                               : first_loss_;
@@ -267,7 +274,7 @@ void LaterWorlds::end(const WorldEnd& end) {
   }
   Verdict& kept = end.is_loss ? first_loss_ : first_flaw_;
   if (entry.order != nullptr && kept.status == 0) kept = {end.status, end.reason};
-  if (teams_left_ > 0 && end.attempt && end.attempt->cause == AttemptCause::kNone) --teams_left_;
+  if (teams_left_ > 0 && end.attempt) team_ended(end);
   if (end.attempt)
     calls_.emplace_back([this, end] { host_.attempt_ended(end.world, *end.attempt); });
   calls_.emplace_back([this, end] { host_.world_ended(end.world, {end.status, end.reason}); });
@@ -390,6 +397,7 @@ void LaterWorlds::follow(WorldId id, World& world, Time now) {
       world.abort || !is_ordered || judge.progress().initialized ? verdict_on(world) : Verdict{};
   WorldEnd end{.world = id, .status = verdict.status, .is_loss = judge.progress().exit_code == 0};
   if (host_.is_ensemble()) {
+    end.has_used_mpi = judge.progress().initialized;
     end.attempt = directory_.start().has_teams() ? result_of_team(world) : result_of(id, world);
   } else {
     end.reason = verdict.reason.substr(0, VerdictNotice::kLongestReason);
@@ -413,8 +421,8 @@ void LaterWorlds::follow_own_ranks(WorldId id, World& world, Time now) {
   if (gossip_.is_expelled()) world.watch.follow_expulsion();
   // Only for ranks that finalized. A respawn must not wait for the last words of the dead.
   const bool holds_output = first_.local().holds_output && judge.local().any_survivor;
-  const bool awaits_nobody =
-      world.watch.all_finalized() || (world.abort && directory_.start().has_teams());
+  // An attempt loses any machine that goes without this report, even by retiring.
+  const bool awaits_nobody = world.watch.all_finalized() || host_.is_ensemble();
   if (awaits_nobody && judge.local().all_ended && !judge.progress().ended[self_] && !holds_output &&
       gossip_.wishes().starts.empty()) {
     judge.note_ended(roster_.final(), roster_.crashed());

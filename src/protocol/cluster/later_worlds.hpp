@@ -42,6 +42,8 @@ class LaterWorlds {
 
   // For an ensemble or teams: see Membership. These are in attempts.cpp.
   std::optional<AttemptState> attempt_state(WorldId id) const;
+  bool any_attempt_has_ranks() const;
+  void note_own_silence();
   bool leads() const;
   std::vector<MachineOffer> offers() const;
   void start_teams();
@@ -111,6 +113,10 @@ class LaterWorlds {
   void follow_own_ranks(WorldId id, World& world, Time now);
   bool is_worth_reporting(WorldId id, World& world, WorldProgress before) const;
   void follow_attempt(WorldId id, World& world, Time now);
+  void note_silence(World& world, MachineId silent);
+  bool is_at_work(const World& world) const;
+  bool has_failed(const World& world) const;
+  void team_ended(const WorldEnd& end);
   std::optional<MachineId> place_of_loss(const World& world) const;
   MachineId place_of_failure(WorldId id, const World& world) const;
   AttemptResult result_of(WorldId id, const World& world) const;
@@ -142,6 +148,8 @@ class LaterWorlds {
   bool wishes_changed_ = false;
   bool are_abandoned_ = false;
   std::uint32_t teams_left_ = directory_.start().teams.count;
+  std::optional<std::uint32_t> team_without_mpi_;  // the first that was done without MPI_Init
+  bool any_team_used_mpi_ = false;
   bool are_teams_stopped_ = false;
 };
 

@@ -265,7 +265,10 @@ void Membership::tick(Time now) {
   parts_->settle(now);
 }
 
-void Membership::woke(Time slept, Time now) { parts_->gossip.woke(slept, now); }
+void Membership::woke(Time slept, Time now) {
+  parts_->gossip.woke(slept, now);
+  if (slept >= timing::kPauseLimit) parts_->later.note_own_silence();
+}
 
 void Membership::excused(MachineId machine, Time now) { parts_->gossip.excuse(machine, now); }
 
@@ -317,6 +320,8 @@ Time Membership::assured_until(Now now) {
   return parts_->assurance.review(gossip.detector(), gossip.electorate(), gossip.roster().crashed(),
                                   now);
 }
+
+bool Membership::any_attempt_has_ranks() const { return parts_->later.any_attempt_has_ranks(); }
 
 std::vector<MachineOffer> Membership::offers() const { return parts_->later.offers(); }
 

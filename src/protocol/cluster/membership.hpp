@@ -51,7 +51,7 @@ struct LocalProgress {
   bool initialized = false;     // some rank has called MPI_Init
   bool tolerant = false;        // some rank has set an error handler
   bool window_handler = false;  // on a window
-  bool noticed = false;         // a survivor has had an MPIX_ error or called an MPIX_ function
+  bool noticed = false;         // a survivor has had an MPIX_ error, or made a call for failures
   bool all_finalized = false;   // every rank has finalized or ended
   bool all_ended = false;       // every rank's process has ended
   bool any_survivor = false;    // some rank has finalized
@@ -82,6 +82,7 @@ struct Verdict {
 struct AttemptState {
   AttemptProgress progress;
   bool is_aborted = false;
+  bool has_failed = false;         // so it can no longer be done
   std::optional<Verdict> verdict;  // on its ranks so far, once no other machine is awaited
 };
 
@@ -224,6 +225,7 @@ class Membership {
   bool is_expelled() const;
   // For every tick: see cluster::Assurance.
   Time assured_until(Now now);
+  bool any_attempt_has_ranks() const;
   std::optional<AttemptState> attempt_state(WorldId world) const;
   // By machine. The second gives them only if this is the lowest live one of a majority.
   std::vector<MachineOffer> offers() const;
