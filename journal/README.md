@@ -737,6 +737,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 
 | Entry | Subject |
 |---|---|
+| [earlier_queue_unfinished](bugs/earlier_queue_unfinished.md) | A finished job exited with 1 after a restart between two queues |
+| [forerunner_holds_lock](bugs/forerunner_holds_lock.md) | One silent machine ended a job whose team had a netCDF-4 file open |
 | [drain_kills_script_team](bugs/drain_kills_script_team.md) | A drain killed a team that does not use MPI |
 | [killed_before_init](bugs/killed_before_init.md) | `SIGKILL` before `MPI_Init` ended the job if the model ran under a script |
 | [lone_unfinished](bugs/lone_unfinished.md) | A program without a launcher exited with 0 from an unfinished queue |

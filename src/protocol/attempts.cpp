@@ -38,6 +38,7 @@ void Machine::attempt_added(WorldId id) {
 void Machine::attempt_ended(WorldId world, const AttemptResult& result) {
   post([=, this] {
     attempts_->scheduler().ended(AttemptId::of(directory_.world(world)), result);
+    if (has_teams()) note_expelled_ranks(world);
     if (has_teams()) team_ended(world, result);
     if (!has_teams() && result.cause == AttemptCause::kNone) stores_.review_names();
     using enum wire::WorldFate;
@@ -231,11 +232,39 @@ bool Machine::advance_attempt(LocalWorld& world, const AttemptState& state) {
     attempt.stage = kJudged;
     judge_attempt(world, state);
   } else {
+    if (awaits_forerunner(world, state)) return false;
     attempt.stage = kOver;
     attempts_->end_attempt(id);
     announce_progress(world);
   }
   return true;
+}
+
+void Machine::note_expelled_ranks(WorldId world) {
+  const WorldEntry& entry = directory_.world(world);
+  for (Rank rank = entry.first; rank < entry.end; ++rank) {
+    if (state(directory_.machine_of(rank)) == MachineState::kExpelled)
+      haunted_until_[AttemptId::of(entry).member] = running() + directory_.start().expel_after;
+  }
+}
+
+// A rank that runs on may hold what its successor needs, such as a lock on a file. So a team that
+// fails meanwhile starts once more, when that time is over.
+bool Machine::awaits_forerunner(LocalWorld& world, const AttemptState& state) {
+  const auto until =
+      haunted_until_.find(AttemptId::of(directory_.world(world.progress.world)).member);
+  if (until == haunted_until_.end() || state.progress.result.cause >= AttemptCause::kKilled)
+    return false;
+  const auto is_lost = [](const LocalRank& rank) { return rank.attached && !rank.finalized; };
+  const bool has_failed = state.has_failed || world.progress.exit_code != 0 ||
+                          std::ranges::any_of(world.ranks, is_lost);
+  if (has_failed && running() < until->second) return world.attempt.has_met_forerunner = true;
+  if (world.attempt.has_met_forerunner) {
+    note_in_attempt(world, {{.cause = AttemptCause::kStalled,
+                             .reason = "it failed while its old ranks could still run on an "
+                                       "expelled machine"}});
+  }
+  return false;
 }
 
 void Machine::judge_attempt(LocalWorld& world, const AttemptState& state) {

@@ -230,7 +230,8 @@ class Machine : Membership::Host,
     std::optional<Time> aborted_at;
     std::optional<Rank> saver;  // that has been asked for a save, after which its team moves
     ensemble::StepRate rate;
-    Time ordered_until{};  // the leader wants it to move
+    Time ordered_until{};             // the leader wants it to move
+    bool has_met_forerunner = false;  // it failed while an expelled one could still run
     bool is_warned = false;
     bool is_killed = false;
   };
@@ -314,6 +315,8 @@ class Machine : Membership::Host,
   void interrupt_attempt(LocalWorld& world, const AttemptState& state);
   void kill_attempt(LocalWorld& world, AttemptCause cause);
   bool advance_attempt(LocalWorld& world, const AttemptState& state);
+  void note_expelled_ranks(WorldId world);
+  bool awaits_forerunner(LocalWorld& world, const AttemptState& state);
   void judge_attempt(LocalWorld& world, const AttemptState& state);
   void leave_ensemble();
   bool has_errands();
@@ -465,7 +468,8 @@ class Machine : Membership::Host,
   Lead lead_;
   std::set<WorldId> attempts_due_;  // for a look
   std::vector<wire::TeamState> teams_{directory_.start().teams.count};
-  std::set<WorldId> team_worlds_;  // that run, on any machine
+  std::map<std::uint32_t, Time> haunted_until_;  // teams whose old ranks may run, though expelled
+  std::set<WorldId> team_worlds_;                // that run, on any machine
   Time look_for_moves_at_{};
   ensemble::Balancer balancer_;
   health::CoresUsed cores_used_;

@@ -23,10 +23,12 @@ void Machine::follow_queue(const mirror::Placement& placement) {
   if (!std::exchange(first.awaits_queues, true)) announce_progress(first);
 }
 
-// With teams this matters only if all have ended with 0, each in its latest attempt.
+// With teams this matters only if all have ended with 0, each in its latest attempt. That need not
+// return to a queue whose last task an earlier one has left behind.
 bool Machine::is_finished(const queue::Header& header) const {
   if (header.job != queue::job_word(host_.disk() != nullptr ? host_.disk()->job : 0)) return true;
   if (!has_teams()) return (header.closed & queue::Header::kLastCounts) != 0;
+  if ((header.last.word & queue::Stamp::kSeal) != 0) return true;
   if (header.last == queue::Stamp{} || header.last.rank() >= directory_.ranks()) return false;
   const AttemptId taker = AttemptId::of(directory_.world(directory_.world_of(header.last.rank())));
   return teams_.at(taker.member).attempt == taker.number;

@@ -159,3 +159,17 @@ def test_a_lock_that_only_its_host_knows_to_be_lost_starts_the_team_again(teams,
     teams.cue("put", holder)
     assert teams.await_event("team_ended", team=holder)["cause"] == "stalled"
     teams.finish()
+
+
+@pytest.mark.parametrize(("fault", "status"), [(signal.SIGSTOP, 0), (signal.SIGKILL, 7)])
+def test_a_failure_beside_an_expelled_forerunner_waits_for_its_end(teams, fault, status):
+    teams.start("-n 1 --team-size 1 --machines 4 --spare-machines 3 --expel-after 6")
+    old = teams.places(0)[0]
+    teams.cue("abort 7", 0, 2)
+    teams.signal_machine(old, fault)
+    if status == 0:
+        lost = teams.await_event("team_ended", attempt=1)
+        deliver(signal.SIGCONT, [-old.group])
+        assert teams.await_event("team_started", attempt=3)["time"] - lost["time"] > 5
+        teams.cue("finish")
+    teams.end(status)

@@ -32,8 +32,9 @@ std::optional<Task> Client::take(const Taker& taker, Past past, const Layout& la
   check_layout(header_, layout, self_.job);
   if (past == Past::kHadLast) {
     // A team keeps its seats, by which its next attempt would get the last task again.
-    if (!self_.has_teams)
-      complete(host_, {{Kind::kOr, offsetof(Header, closed), {Header::kLastCounts}}});
+    complete(host_, {self_.has_teams
+                         ? Operation{Kind::kOr, offsetof(Header, last), {Stamp::kSeal}}
+                         : Operation{Kind::kOr, offsetof(Header, closed), {Header::kLastCounts}}});
     return kNone;
   }
   if (past == Past::kUnseated && !has_losses_changed()) {

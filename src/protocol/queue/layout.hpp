@@ -64,8 +64,8 @@ struct Header {
   Word opener = 0;  // a job in which somebody has set out to write `job`
   std::int64_t seats = 0;
   Word releases = 0;  // rises when a living rank lets go of a task that may be undone
-  Stamp last;
-  Word closed = 0;  // nothing is left to hand out
+  Stamp last;         // with kSeal once the team that claimed it has taken again
+  Word closed = 0;    // nothing is left to hand out
 };
 static_assert(sizeof(Header) == 72);
 
