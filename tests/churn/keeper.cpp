@@ -8,6 +8,7 @@
 
 #include "churn/log.hpp"
 #include "churn/mark.hpp"
+#include "harness/losses.hpp"
 
 using namespace test;
 
@@ -164,6 +165,7 @@ int main(int argc, char** argv) {
   log.note("begin", {{"attempt", attempt}});
   const int rivals = number("claims", 1) != 0 ? teams : 1;
   Keeper(log, is_alone ? MPI_COMM_SELF : MPI_COMM_WORLD, taker, team, rank).run(rivals);
+  accept_losses();
   log.begin("finalize");
   MPI_Finalize();
   log.note("finalize");

@@ -5,6 +5,7 @@
 
 #include "churn/ledger.hpp"
 #include "churn/mark.hpp"
+#include "harness/losses.hpp"
 
 using namespace test;
 
@@ -196,6 +197,7 @@ int main(int argc, char** argv) {
   log.set("rank", rank);
   log.note("begin", {{"team", team}, {"attempt", attempt}});
   Taker(log, is_alone ? MPI_COMM_SELF : MPI_COMM_WORLD, taker, rank).run();
+  accept_losses();
   log.begin("finalize");
   MPI_Finalize();
   log.note("finalize");

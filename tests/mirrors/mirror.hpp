@@ -6,12 +6,15 @@
 #include <utility>
 
 #include "contract/stage.hpp"
+#include "harness/losses.hpp"
 
 namespace test {
 
 struct Mirror : Window {
   explicit Mirror(const std::string& name = "shared", MPI_Aint size = 4096)
-      : Window(size, "mirrored " + name, MPI_COMM_SELF) {}
+      : Window(size, "mirrored " + name, MPI_COMM_SELF) {
+    accept_losses();
+  }
 
   Cell value(int cell) {
     Cell found = -1;

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <random>
 
+#include "harness/losses.hpp"
 #include "harness/program.hpp"
 
 using namespace test;
@@ -69,6 +70,7 @@ void await_cue(const std::string& cue) {
 
 // With `cues`, each task waits for a file of its number, or one named "all".
 void work_off(MPI_Comm comm = MPI_COMM_WORLD) {
+  accept_losses();
   for (MPI_Count task = take(comm); task != MPIX_TASK_NONE; task = take(comm)) {
     std::array<MPI_Count, 2> extremes{task, -task};
     CHECK_MPI(MPI_Allreduce(MPI_IN_PLACE, extremes.data(), 2, MPI_COUNT, MPI_MAX, comm));
@@ -125,12 +127,9 @@ void protect() {
 CASE(works) {
   const int together = static_cast<int>(number("together", ranks));
   if (together == ranks) return work_off();
-  work_off(together == 1                 ? MPI_COMM_SELF
-           : options.contains("strided") ? split(me % (ranks / together), -me)
-                                         : split(me / together));
-  MPI_Group failed = MPI_GROUP_NULL;  // so that the job succeeds without takers that it has lost
-  CHECK_MPI(MPIX_Comm_get_failed(MPI_COMM_WORLD, &failed));
-  CHECK_MPI(MPI_Group_free(&failed));
+  if (together == 1) return work_off(MPI_COMM_SELF);
+  work_off(options.contains("strided") ? split(me % (ranks / together), -me)
+                                       : split(me / together));
 }
 
 CASE(bad_arguments_change_nothing) {
@@ -319,6 +318,7 @@ CASE(leaves_early) {
 
 // Says from which step each task goes on, and saves it at a later one.
 CASE(saves_each_task) {
+  accept_losses();
   const MPI_Comm comm = options.contains("alone") ? MPI_COMM_SELF : MPI_COMM_WORLD;
   protect();
   for (MPI_Count task = take(comm); task != MPIX_TASK_NONE; task = take(comm)) {
