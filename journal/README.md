@@ -133,6 +133,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [deciding-a-drop](deciding-a-drop.md) | Deciding a drop before the folder is touched |
 | [making-a-list-again](making-a-list-again.md) | Making a lost list again |
 | [proving-a-shared-folder](proving-a-shared-folder.md) | Proving that every host sees the present folder |
+| [last-copies](last-copies.md) | Expelling no machine that has a last copy or is coming back, and doing without one whose links are stuck |
 | [overlapping-silences](overlapping-silences.md) | What the rule of early expulsion costs at random, setting several machines aside, and the survivor that was aside |
 | [silent-list-keepers](silent-list-keepers.md) | Setting a silent machine aside, and why lists did not become shards |
 | [recorders](recorders.md) | Recorders: what outlasts a checkpoint's list |
@@ -514,6 +515,11 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [late_naming](bugs/late_naming.md) | A lossy machine is sometimes named late |
 | [one_way_black_hole](bugs/one_way_black_hole.md) | An unlock hung for minutes across a one-way black hole |
 | [large_rack](bugs/large_rack.md) | A rack that holds most of a panel still gets a healthy host expelled |
+| [two_hosts_return](bugs/two_hosts_return.md) | Two hosts were expelled as they returned from a short cut |
+| [late_host](bugs/late_host.md) | A host with stuck links counted as present |
+| [sick_host_outlasts](bugs/sick_host_outlasts.md) | A host with bad paths joined again until healthy ones were expelled |
+| [long_cut_no_rejoin](bugs/long_cut_no_rejoin.md) | A host never joined again after a long cut |
+| [drained_host_returns](bugs/drained_host_returns.md) | A drained host came back undrained |
 
 ### Messages
 

@@ -117,8 +117,8 @@ class Loop final : public Engine, Machine::Host {
     machine_.doubt_attempt(id, why);
   }
   void step_ended(WorldId id, const Verdict& verdict) override { machine_.step_ended(id, verdict); }
-  void admit(std::uint64_t token, const MachineEntry& entry) override {
-    machine_.admit(token, entry);
+  void admit(std::uint64_t token, const MachineEntry& entry, bool is_draining) override {
+    machine_.admit(token, entry, is_draining);
   }
   std::optional<protocol::Welcome> welcome(MachineId machine) override {
     streams_.renew_lifelines();

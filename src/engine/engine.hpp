@@ -79,7 +79,7 @@ class Engine {
   virtual void step_ended(WorldId world, const protocol::Verdict& verdict) = 0;
   // For a host that wants to join: see protocol::Membership::admit(). Once it has been added, one
   // of the other two must follow.
-  virtual void admit(std::uint64_t token, const MachineEntry& entry) = 0;
+  virtual void admit(std::uint64_t token, const MachineEntry& entry, bool is_draining) = 0;
   virtual std::optional<protocol::Welcome> welcome(MachineId machine) = 0;
   virtual void disown(MachineId machine) = 0;
   virtual void note_replaced(MachineId machine) = 0;  // see Membership::announce_replaced()

@@ -17,6 +17,8 @@ void Machine::tick_health() {
   std::ranges::copy_if(around.neighbours, std::back_inserter(around.trusted), [&](MachineId id) {
     return state(id) == MachineState::kLive && !health(id).slowness;
   });
+  around.lacks_contact = std::ranges::any_of(
+      around.neighbours, [&](MachineId id) { return state(id) != MachineState::kLive; });
   if (has_teams()) around.bytes_to_move = stores_.pacer().offered_bytes();
   std::size_t members = 0;
   for (MachineId id = 0; id < directory_.machines(); ++id) members += is_parted(state(id)) ? 0 : 1;

@@ -203,6 +203,7 @@ void Machine::tick() {
 Snapshot Machine::snapshot() {
   Snapshot snapshot;
   for (const Peer& peer : peers_) snapshot.machines.push_back(peer.state);
+  snapshot.stuck_with = ask_membership(std::mem_fn(&Membership::accusers));
   for (const Rank rank : directory_.ranks_between(0, static_cast<Rank>(directory_.ranks()))) {
     if ((failed_.contains(rank) || is_final(peers_[directory_.machine_of(rank)].state)) &&
         !is_forgotten(rank)) {

@@ -121,6 +121,7 @@ class Machine : Membership::Host,
 
   // The rest is for the control plane's thread, which uses the data path with this turn.
   Turn& turn() { return turn_; }
+  CheckpointStores& stores() { return stores_; }
   LeaseClock& lease_clock() { return lease_clock_; }
   MachineState state(MachineId machine) const override { return peers_[machine].state; }
   const MachineHealth& health(MachineId machine) const { return peers_[machine].health; }
@@ -167,7 +168,7 @@ class Machine : Membership::Host,
   // The team of this local rank has finished a task, or saved at a higher step.
   void note_progress(Rank rank);
   // See Membership for these five.
-  void admit(std::uint64_t token, const MachineEntry& entry);
+  void admit(std::uint64_t token, const MachineEntry& entry, bool is_draining = false);
   std::optional<Welcome> welcome(MachineId machine);
   void note_replaced(MachineId machine);
   void take_welcome(const Welcome& welcome);
@@ -426,7 +427,8 @@ class Machine : Membership::Host,
   void silent_machine_awaited(MachineId machine) override;
   void follow_machine(MachineId machine, MachineState state);
   void tick_peers();
-  void tell_of_repairs();
+  void tell_of_stakes();
+  void tell_of_fellows();
   void membership_questioned() override;
   void seek_vouchers();
   void send_vouch(MachineId to, const wire::Vouch& vouch, Standing::Way way);
@@ -493,7 +495,7 @@ class Machine : Membership::Host,
 
   Table<Peer> peers_;
   std::vector<MachineId> giving_up_;
-  Time tell_repairs_at_{};
+  Time tell_stakes_at_{};
   Standing standing_{directory_, self_};
   Revocations revocations_{directory_, self_, *this};
 

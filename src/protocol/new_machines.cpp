@@ -3,8 +3,8 @@
 
 namespace tidelock::protocol {
 
-void Machine::admit(std::uint64_t token, const MachineEntry& entry) {
-  tell_membership(&Membership::admit, token, entry);
+void Machine::admit(std::uint64_t token, const MachineEntry& entry, bool is_draining) {
+  tell_membership(&Membership::admit, token, entry, is_draining);
 }
 
 std::optional<Welcome> Machine::welcome(MachineId machine) {
@@ -90,7 +90,9 @@ void Machine::told(MachineId peer, const LifelineWord& word) {
 
 void Machine::lists_questioned(std::uint32_t turnover) {
   post([=, this] {
-    if (stores_.are_lists_at_rest()) tell_membership(&Membership::note_lists_rested, turnover);
+    if (!stores_.are_lists_at_rest()) return;
+    tell_of_fellows();
+    tell_membership(&Membership::note_lists_rested, turnover);
   });
 }
 

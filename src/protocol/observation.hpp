@@ -125,6 +125,7 @@ struct Counters {
 
 struct Snapshot {
   std::vector<MachineState> machines;
+  Accusers stuck_with;
   std::vector<Rank> failed_ranks;  // whose windows are lost
   std::vector<TargetSnapshot> targets;
   Counters counters;

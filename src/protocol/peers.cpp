@@ -1,4 +1,5 @@
 // What a machine does when other machines fall silent, return or fail.
+#include "protocol/cluster/last_copies.hpp"
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
@@ -187,18 +188,26 @@ void Machine::from_engine(MachineId from, const wire::Record& record) {
   }
 }
 
-// A silent machine may have the last copies, so the job then waits for it as long as it may.
-void Machine::tell_of_repairs() {
-  if (running() < tell_repairs_at_) return;
-  tell_repairs_at_ = running() + timing::kTellRepairsEvery;
-  bool any_silent = false;
-  for (const Peer& peer : peers_) any_silent |= peer.state == MachineState::kUnreachable;
-  if (any_silent && (stores_.knows_of_repairs(turn_) || mirrors_.knows_of_repairs(turn_)))
-    tell_membership(&Membership::announce_repairs);
+// A machine whose links are stuck is still heard, so it says itself whether it has a list alone.
+void Machine::tell_of_stakes() {
+  if (running() < tell_stakes_at_) return;
+  tell_stakes_at_ = running() + timing::kTellStakesEvery;
+  auto count =
+      ask_membership([this](const Membership& all) { return all.count_stakes(running()); });
+  if (!count) return;
+  stores_.for_each_holding(count->is_doubtful(self_), [&](auto holders) { count->add(holders); });
+  tell_membership(&Membership::announce_stakes, *count);
+}
+
+void Machine::tell_of_fellows() {
+  if (has_teams()) tell_membership(&Membership::note_fellows, stores_.fellows());
 }
 
 void Machine::tick_peers() {
-  tell_of_repairs();
+  tell_of_fellows();
+  tell_of_stakes();
+  stores_.set_stuck_pairs(
+      ask_membership([this](const Membership& all) { return all.stuck_pairs(running()); }));
   if (stores_.take_first_use()) tell_membership(&Membership::note_checkpoints);
   seek_vouchers();
   tell_membership(&Membership::set_path_full, path_load_.is_full(running()));

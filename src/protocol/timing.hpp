@@ -144,13 +144,13 @@ inline constexpr Time kFullPathMemory = 8s;
 // For one trial of a new connection, which takes two round trips.
 inline constexpr Time kTrialLimit = 2 * kLease;
 inline constexpr Time kTrialsTake = 1s;  // from a complaint until their results are known
+inline constexpr Time kStallTried = kStallLimit + kTrialsTake;
 // When a partition heals, machines come back into view over a second or two. A majority that has
 // just formed must not expel those that are merely next.
 inline constexpr Time kNewMajorityWait = 3s;
-// While a machine is silent, one whose copies await a repair says so this often. That holds off an
-// early expulsion for the second time.
-inline constexpr Time kTellRepairsEvery = 100ms;
-inline constexpr Time kRepairsMemory = 600ms;
+// While a machine is in doubt, those who know what it holds say so this often: see LastCopies.
+inline constexpr Time kTellStakesEvery = 100ms;
+inline constexpr Time kStakesMemory = 600ms;
 inline constexpr Time kBallotPatience = 1s;  // before another is begun, in a small job
 inline constexpr Time kPauseLimit = 3s;      // for a rank
 static_assert(kHarmless + 2 * kStampLag < kSilenceLimit && kSilenceLimit + kPromise < kBound);
@@ -162,7 +162,7 @@ static_assert(kLongestRoundTrip >= kLease);
 static_assert(kPromiseInStall >= kHarmless && kPromiseInStall + kPromise < kSilenceLimit);
 static_assert(kSilenceLimit < kStallLimit && kLatestProbe + kProbeEvery + kStallLimit < kPairBound);
 static_assert(3 * retry_pace(UINT32_MAX) < kStallLimit, "a slow stream shows that it moves");
-static_assert(kStallLimit + kTrialsTake < kPairBound);
+static_assert(kStallTried < kPairBound);
 // An intent's arbiter then moves off a stuck pair. One that had connected has been given up by
 // then.
 inline constexpr Time kDetourAfter = kStallLimit + 1s;

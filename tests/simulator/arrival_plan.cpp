@@ -211,6 +211,69 @@ Plan team_silences_plan(Random& random, std::size_t machines) {
   return plan;
 }
 
+Plan last_copies_plan(Random& random, std::size_t machines) {
+  if (machines == 0) machines = 5 + random.below(4);
+  Plan plan = plan_of_teams(machines);
+  plan.saves = Plan::Saves::kAmidAnyFaults;
+  const auto first = static_cast<MachineId>(random.below(machines));
+  const auto after = [&](std::size_t steps) {
+    return static_cast<MachineId>((first + steps) % machines);
+  };
+  const MachineId twin = after(machines / 2);
+  const Time at = random.between(2s, 3s);
+  const auto make_late = [&](MachineId machine) {
+    Fault& late = add_fault(plan, Kind::kLatePath, at, {machine});
+    late.duration = 24s;
+    late.delay = 500ms;
+  };
+  switch (random.below(6)) {
+    case 0:
+      add_fault(plan, Kind::kCut, at, {first, twin}).duration = random.between(5500ms, 9s);
+      break;
+    case 1:
+      add_fault(plan, random.pick({Kind::kCut, Kind::kPause}), at, {first}).duration = 8s;
+      add_fault(plan, Kind::kPowerLoss, at + random.between(0s, 3s), {twin});
+      break;
+    case 2:
+      add_fault(plan, random.pick({Kind::kCut, Kind::kPause}), at, {first}).duration = 8s;
+      for (const MachineId other : {twin, after(machines - 1)})
+        add_fault(plan, Kind::kKill, at + random.between(0s, 3500ms), {other});
+      break;
+    case 3: {
+      Fault& cut = add_fault(plan, Kind::kLinkCut, at, {first});
+      cut.others.set(after(1));
+      cut.duration = 24s;
+      add_fault(plan, Kind::kKill, at + random.between(8s, 11s), {twin});
+      plan.job.expel_after = 10s;
+      break;
+    }
+    case 4:
+      make_late(first);
+      add_fault(plan, Kind::kKill, at + random.between(0s, 8s), {twin});
+      plan.job.expel_after = 10s;
+      break;
+    default:
+      make_late(twin);
+      add_fault(plan, Kind::kCut, at + random.between(6s, 14s), {first}).duration = 6s;
+  }
+  plan.ensemble = {machines, 2, 8s, false, at + 24s, 1};
+  plan.finish = at + timing::kTeamWait + 600s;
+  return plan;
+}
+
+Plan late_team_plan(Random& random, std::size_t machines) {
+  if (machines == 0) machines = 4 + random.below(5);
+  Plan plan = plan_of_teams(machines);
+  plan.saves = Plan::Saves::kAmidSingleLosses;
+  const auto victim = static_cast<MachineId>(random.below(machines));
+  Fault& late = add_fault(plan, Kind::kLatePath, random.between(2s, 3s), {victim});
+  late.duration = 50s;
+  late.delay = random.between(450ms, 1s);
+  plan.ensemble = {machines, 2, 40s, false, 50s, 1};
+  plan.finish = timing::kTeamWait + 600s;
+  return plan;
+}
+
 Plan lone_silences_plan(Random& random, std::size_t machines, int count, std::size_t crashes) {
   Plan plan = plan_of_teams(machines);
   std::vector<MachineId> living(machines);

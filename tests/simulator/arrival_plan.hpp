@@ -37,6 +37,11 @@ Plan absences_plan(Random& random, std::size_t machines);
 // The ranks of teams save and restore, while silences come in twos and more join their wait. In
 // half of the plans, machines crash and join among them.
 Plan team_silences_plan(Random& random, std::size_t machines);
+// The ranks of teams save and restore. One machine is silent, late or cut off from another for a
+// while, and meanwhile a fault strikes the one that has most of its other copies.
+Plan last_copies_plan(Random& random, std::size_t machines);
+// One machine of teams has late paths until it is expelled, and nothing else is wrong.
+Plan late_team_plan(Random& random, std::size_t machines);
 // `count` times, a machine of teams loses power. Before it is found silent, `crashes` others crash,
 // and as many join as are lost. In half of the plans without crashes, the first machine keeps being
 // stopped.

@@ -56,6 +56,8 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "joins") return joins_plan(random, options.machines);
   if (options.scenario == "team-joins") return team_joins_plan(random, options.machines);
   if (options.scenario == "team-silences") return team_silences_plan(random, options.machines);
+  if (options.scenario == "team-last-copies") return last_copies_plan(random, options.machines);
+  if (options.scenario == "team-late") return late_team_plan(random, options.machines);
   if (options.scenario == "lone-silences")
     return lone_silences_plan(random, options.machines, options.trials, options.victims);
   if (options.scenario == "old-age") return old_age_plan(random, options.machines, options.trials);
@@ -173,7 +175,8 @@ int main(int argc, char** argv) try {
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"rush", "attempts", "teams", "unheard-end", "unheard-death"});
   scenarios.insert(scenarios.end(), {"team-joins", "old-age", "brief-cut"});
-  scenarios.insert(scenarios.end(), {"team-silences", "lone-silences"});
+  scenarios.insert(scenarios.end(),
+                   {"team-silences", "lone-silences", "team-last-copies", "team-late"});
   scenarios.insert(scenarios.end(), {"full-link", "full-link-loss", "shared-link"});
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");

@@ -112,7 +112,8 @@ void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
     require(has_had_trouble_for(job.has_teams() ? timing::kEarlyExpelAfter : job.expel_after),
             "m{} expelled m{} too soon", observer, subject);
     const Fault& first = simulation_.plan.faults.at(0);
-    require(!first.is_sickness() || first.machines[subject],
+    const auto strikes_it = [&](const Fault& each) { return each.machines[subject]; };
+    require(!first.is_sickness() || std::ranges::any_of(simulation_.plan.faults, strikes_it),
             "m{} was expelled in place of the sick machine", subject);
     const auto stops_same_machine = [&](const Fault& each) {
       return each.kind == Kind::kPause && each.machines == first.machines;
@@ -124,6 +125,7 @@ void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
       simulation_.statistics.note("sick machine expelled after, s",
                                   seconds(simulation_.scheduler.now() - first.at));
     }
+    simulation_.last_copies.expelled(simulation_.nodes[observer], subject);
     simulation_.statistics.count("live machines expelled");
   }
   if (!expelled_[subject] && simulation_.plan.job.has_teams()) measure_expulsion(subject);

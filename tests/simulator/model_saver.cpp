@@ -72,6 +72,11 @@ void ModelSaver::hear(const wire::CheckpointResult& result) {
     simulation_.statistics.note("checkpoint call beside silences, s",
                                 seconds(simulation_.scheduler.now() - *began_));
   }
+  const std::vector<Fault>& faults = simulation_.plan.faults;
+  if (faults.size() == 1 && faults[0].is_sickness() && !faults[0].machines[node_.id]) {
+    simulation_.statistics.note("checkpoint call beside a sick machine, s",
+                                seconds(simulation_.scheduler.now() - *began_));
+  }
   began_.reset();
   post(wire::CheckpointEnd{call_.call});
 }

@@ -5,6 +5,7 @@
 #include "simulator/attempt_checker.hpp"
 #include "simulator/excuses.hpp"
 #include "simulator/health_checker.hpp"
+#include "simulator/last_copy_checker.hpp"
 #include "simulator/later_worlds.hpp"
 #include "simulator/membership_checker.hpp"
 #include "simulator/mirror_checker.hpp"
@@ -43,6 +44,7 @@ class Simulation {
   LockChecker locks;
   UpdateChecker updates{*this};
   MembershipChecker membership;
+  LastCopyChecker last_copies{*this};
   OutcomeChecker outcome;
   HealthChecker health{*this};
   LaterWorlds later{*this};

@@ -36,3 +36,15 @@ def test_two_crashes_in_a_silence_leave_no_repair_waiting_for_its_lists(mpi):
     shape = "--machines", 12, "--victims", 2, "--trials", 1
     output = simulate(mpi, "lone-silences", *shape, "--saves", "--seeds", 12)
     assert figure(output, "expelled after a loss of power, s", "most") < 30
+
+
+def test_no_machine_is_given_up_with_a_last_copy_or_as_it_returns(mpi):
+    output = simulate(mpi, "team-last-copies", "--mirrors", "--seeds", 120)
+    assert figure(output, "live machines expelled") > 20
+    assert figure(output, "new seats heard of") > 100
+
+
+def test_a_late_machine_holds_up_no_call_elsewhere_for_over_10_s(mpi):
+    output = simulate(mpi, "team-late", "--seeds", 10)
+    assert 8 < figure(output, "checkpoint call beside a sick machine, s", "most") < 10
+    assert figure(output, "live machines expelled") == 10

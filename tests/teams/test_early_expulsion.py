@@ -9,6 +9,7 @@ from harness.process import eventually, state
 
 PATIENT = "--expel-after 600"
 FIVE = "-n 4 --team-size 1 --machines 5 --spare-machines 1"
+SIX = f"-n 6 --team-size 1 --machines 6 {PATIENT}"
 EARLY = 6  # by when a machine is gone that is expelled after 4 s
 
 
@@ -24,6 +25,14 @@ def outlast_early_expulsion(teams, began, *places):
     assert not teams.events("machine_expelled")
     for place in places:
         teams.signal_machine(place, signal.SIGCONT)
+
+
+def start_saved(teams, options, count):
+    """Team 1 saves step 7. Its second copy lies half the job away."""
+    teams.start(options, teams.program, "offers=0")
+    places = [teams.places(team)[0] for team in range(count)]
+    teams.order("save 7", 1)
+    return places
 
 
 @pytest.mark.parametrize("machine", [0, 2])
@@ -61,17 +70,73 @@ def test_two_silent_machines_get_the_whole_time(teams):
     teams.finish()
 
 
-def test_silences_that_are_waited_out_hold_up_no_save_of_another_team(teams):
-    """A third joins the wait of two."""
-    options = f"-n 8 --team-size 1 --machines 8 {PATIENT}"
-    teams.start(options, teams.program, "offers=0")
-    places = [teams.places(team)[0] for team in range(8)]
-    for step, silent in enumerate([[1, 2], [3]]):
+def test_silences_that_are_waited_out_hold_up_no_save_and_no_other_expulsion(teams):
+    """Two have both copies of a save, and a third falls silent beside them."""
+    places = start_saved(teams, f"-n 8 --team-size 1 --machines 8 {PATIENT}", 8)
+    for step, silent in enumerate([[1, 5], [3]]):
         began = freeze(teams, *(places[team] for team in silent))
-        for team in (0, 4, 5, 6, 7):
+        for team in (0, 2, 4, 6, 7):
             teams.order(f"save {step}", team)
         assert time.time() - began < EARLY
+        eventually(lambda: len(teams.events("machine_unreachable")) >= step + 2)
+    assert teams.await_event("machine_expelled")["time"] - began <= EARLY
+    assert [each["machine"] for each in teams.events("machine_expelled")] == [3]
+
+
+def test_two_silent_machines_that_share_no_save_are_both_expelled_early(teams):
+    places = start_saved(teams, SIX, 6)
+    began = freeze(teams, places[1], places[2])
+    for machine in (1, 2):
+        assert 4 <= teams.await_event("machine_expelled", machine=machine)["time"] - began <= EARLY
+    for team in (0, 3):
+        teams.cue("finish", team)
+    assert teams.restored_step(1, 2) == 7
+    teams.finish()
+
+
+@pytest.mark.parametrize("saves", [True, False])
+def test_machines_that_return_one_after_the_other_both_stay(teams, saves):
+    if saves:
+        start_saved(teams, SIX, 6)
+    else:
+        teams.start(SIX)
+    places = [teams.places(team)[0] for team in range(6)]
+    outlast_early_expulsion(teams, freeze(teams, places[1], places[4]), places[1])
+    teams.await_event("machine_live", machine=1)
+    time.sleep(1.5)
     assert not teams.events("machine_expelled")
+    teams.signal_machine(places[4], signal.SIGCONT)
+    teams.await_event("machine_live", machine=4)
+    teams.cue("finish", 1)
+    teams.finish()
+    assert not teams.events("machine_expelled")
+
+
+def test_a_silent_machine_stays_if_the_other_holder_has_yet_to_be_found_silent(teams):
+    places = start_saved(teams, SIX, 6)
+    began = freeze(teams, places[4])
+    time.sleep(1.5)
+    freeze(teams, places[1])
+    outlast_early_expulsion(teams, began, places[4])
+    teams.crash(places[1])
+    teams.cue("finish", 0)
+    assert teams.restored_step(1, 2) == 7
+    teams.finish()
+
+
+def test_a_suspension_does_not_join_the_silences_on_both_its_sides(teams):
+    teams.start(f"-n 4 --team-size 1 --machines 4 {PATIENT}")
+    *others, late = (teams.places(team)[0] for team in range(4))
+    freeze(teams, late)
+    time.sleep(2)
+    freeze(teams, *others)
+    time.sleep(2)
+    for place in others:
+        teams.signal_machine(place, signal.SIGCONT)
+    time.sleep(2.8)  # it also has to hear that the job has resumed
+    teams.signal_machine(late, signal.SIGCONT)
+    teams.finish()
+    assert teams.attempts() == {0: 1, 1: 1, 2: 1, 3: 1}
 
 
 @pytest.mark.parametrize(
@@ -97,10 +162,7 @@ def test_silent_machines_of_one_domain_of_several_are_expelled_early(
 
 
 def test_a_silent_machine_that_may_have_the_last_copy_gets_the_whole_time(teams):
-    """The second copy of a save lies half the job away."""
-    teams.start(f"-n 6 --team-size 1 --machines 6 {PATIENT}", teams.program, "offers=0")
-    places = [teams.places(team)[0] for team in range(6)]
-    teams.order("save 7", 1)
+    places = start_saved(teams, SIX, 6)
     began = freeze(teams, places[4])
     teams.crash(places[1])
     outlast_early_expulsion(teams, began, places[4])
@@ -149,6 +211,21 @@ def test_an_expelled_host_joins_again_and_waits_longer_each_time(teams):
     assert waits[0] < 10, "it stayed as a machine does whose ranks still run"
     asked = [teams.mpi.build / "bin/tidelock", "status", "--host", silent.host]
     eventually(lambda: teams.mpi.spawn(*asked, env=teams.env).wait(check=False).returncode == 0)
+    teams.finish()
+
+
+def test_a_host_stays_drained_if_it_joins_by_itself_and_not_if_it_is_added(teams):
+    teams.start(f"-n 3 --team-size 1 --machines 3 {PATIENT}")
+    silent = [teams.places(team)[0] for team in range(3)][2]
+    teams.tool("drain", 2)
+    teams.await_event("machine_draining", machine=2)
+    freeze(teams, silent)
+    teams.await_event("machine_expelled", machine=2)
+    teams.signal_machine(silent, signal.SIGCONT)
+    teams.await_event("machine_retired", machine=3)
+    assert teams.attempts()[2] == 1
+    teams.tool("add", silent.host)
+    assert teams.places(2, 2)[0].host == silent.host
     teams.finish()
 
 

@@ -60,7 +60,9 @@ TEST(Detector, AMachineThatStoodStillFromItsStartBlamesNobodyForOldEchoes) {
 TEST(Detector, AMachineThatIsHeardTooLateToReviveItIsComplainedOf) {
   for (const bool is_heard : {true, false}) {
     Detector ours(2, 0, 0s);
-    const Stalls stalls(0, ours, 5s);
+    const Job job{.machines = {{}, {}}, .expel_after = 5s};
+    const Directory directory(job);
+    const Stalls stalls(directory, 0, ours);
     for (Time now = 0s; now < 15s; now += 20ms) {
       if (is_heard && now > 5s) {
         Heartbeat late;

@@ -360,7 +360,7 @@ class MissedPlacementTest : public MembershipTest {
   const Machine& join(MachineId sponsor) {
     const auto id = static_cast<MachineId>(machines_.size());
     isolated_.insert(id);
-    at(sponsor).admit(id, {.name = fmt::format("m{}", id), .slots = 1}, now_);
+    at(sponsor).admit(id, {.name = fmt::format("m{}", id), .slots = 1}, false, now_);
     deliver();
     isolated_.erase(id);
     job_.added.push_back(machines_[sponsor].directory.machine(id));

@@ -100,5 +100,18 @@ TEST(ThinLinkTest, IsNotTakenForALateOne) {
   EXPECT_EQ(judge.slowness(), (Slowness{Slowness::Cause::kBandwidth, 4800}));
 }
 
+TEST(SlowPaths, AMachineThatLosesContactIsNotGoodAgainForThat) {
+  for (const bool lacks_contact : {true, false}) {
+    Judge judge;
+    for (int period = 0; period < 10; ++period) {
+      judge.end_period({.own = {.round_trip_us = 900'000},
+                        .others = std::vector(4, Vitals{.round_trip_us = 200})});
+    }
+    ASSERT_TRUE(judge.slowness());
+    for (int period = 0; period < 30; ++period) judge.end_period({.lacks_contact = lacks_contact});
+    EXPECT_EQ(static_cast<bool>(judge.slowness()), lacks_contact);
+  }
+}
+
 }  // namespace
 }  // namespace tidelock::protocol::health

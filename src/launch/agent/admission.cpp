@@ -1,11 +1,13 @@
 #include "launch/agent/admission.hpp"
 
+#include <set>
 #include <thread>
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
 #include "launch/link/survey.hpp"
 #include "launch/plan/host_identity.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -14,6 +16,7 @@ constexpr Time kAnswerWithin = 2s;
 // A member needs less to find that it has no majority.
 constexpr Time kAdmitWithin = 8s;
 constexpr Time kAskEvery = 100ms;
+constexpr int kTrials = 3;  // a path that loses many packets may pass one by luck
 
 [[noreturn]] void refuse_second_machine() { throw UserError("it is in the job already", 1); }
 
@@ -68,6 +71,29 @@ Json await_own_absence(const Plan& plan, const Survey::Respondent& member, engin
   }
 }
 
+// The complaints about a host stand until it shows that those paths work. Otherwise it would hold
+// the job up again, each time that it joins.
+void refuse_if_still_stuck(const Plan& plan, const Json& job, engine::Poller& poller) {
+  std::set<MachineId> accusers;
+  for (const Callee& old : selves_in(plan, job, "expelled"))
+    accusers.merge(
+        job.at("machines").at(old.machine.value()).value("stuck_with", std::set<MachineId>()));
+  std::vector<Callee> callees;
+  for (const MachineId id : accusers)
+    callees.push_back({job.at("machines").at(id).at("address"), plan.job_id(), id});
+  for (int left = kTrials; left > 0; --left) {
+    Survey trial(poller, plan.key, callees);
+    trial.ask("machine");
+    trial.wait(timing::kTrialLimit);
+    for (const Survey::Respondent& one : trial.respondents()) {
+      if (!one.answers.empty()) continue;
+      const std::string name = job.at("machines").at(one.callee.machine.value()).at("name");
+      throw UserError(
+          formatted("it was expelled for its link with {}, which is still late or cut", name), 1);
+    }
+  }
+}
+
 // Admissions are ordered. So of two that overlap, the later finds the other in its welcome.
 void refuse_if_overtaken(const Plan& plan, const Json& job, const Json& answer) {
   std::vector<Host> earlier = answer.at("added");
@@ -97,7 +123,7 @@ void take_welcome(Plan& plan, MachineParts& parts, const Json& answer) {
 
 }  // namespace
 
-void seek_admission(Plan& plan, MachineParts& parts, engine::Poller& poller) {
+void seek_admission(Plan& plan, MachineParts& parts, engine::Poller& poller, bool rejoins) {
   std::vector<Callee> members;
   members.reserve(plan.members.size());
   for (const Address& address : plan.members) members.push_back({address, plan.job_id()});
@@ -110,11 +136,13 @@ void seek_admission(Plan& plan, MachineParts& parts, engine::Poller& poller) {
     if (member.answers.empty() || read_clock() > deadline) continue;
     const Json job = await_own_absence(plan, member, poller, deadline);
     if (job.is_null()) continue;
+    refuse_if_still_stuck(plan, job, poller);
     Json old_selves = Json::array();
     for (const Callee& one : selves_in(plan, job, "unreachable"))
       old_selves.push_back(one.machine.value());
     Survey survey(poller, plan.key, {member.callee});
-    survey.ask("admit", {{"host", plan.hosts.back()}, {"old_selves", old_selves}});
+    survey.ask("admit",
+               {{"host", plan.hosts.back()}, {"old_selves", old_selves}, {"rejoins", rejoins}});
     await_member(plan, survey, kAdmitWithin);
     const Survey::Respondent& sponsor = survey.respondents().front();
     const std::string why =

@@ -149,7 +149,7 @@ class Agent {
   }
 
   void start() {
-    if (joining_) seek_admission(plan_, parts_, poller_);
+    if (joining_) seek_admission(plan_, parts_, poller_, rejoins_);
     self_ = parts_.self;
     job_end_.machine_gone(self_);
     job_time_ = from_seconds(plan_.age_s);
@@ -397,6 +397,7 @@ class Agent {
         plan_.hosts[id].address = message.at("addresses").at(id);
       }
       told_to_start_ = true;
+      rejoins_ = message.value("rejoins", false);
     } else if (type == "release") {
       released_ = true;
     } else if (type == "input_whole") {
@@ -585,6 +586,7 @@ class Agent {
   bool has_savers_ = false;  // see LastSaves
   bool heard_launcher_ = false;
   bool told_to_start_ = false;
+  bool rejoins_ = false;  // and nobody has asked for that
   bool called_off_ = false;
   bool released_ = false;
   bool told_stopped_ = false;

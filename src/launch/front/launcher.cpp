@@ -98,8 +98,7 @@ class Launcher {
     transcript_.tick(read_clock());
     stdin_.tick();
     additions_.tick();
-    if (result_.settled() || result_.foretold()) rejoins_.give_up();
-    rejoins_.tick([this] { return hosts_of_others(); });
+    if (started_) rejoins_.tick([this] { return hosts_of_others(); });
     other_hosts_.tick(clock_.running());
     if (!started_ && clock_.running() > from_seconds(plan_.limits.start_timeout_s))
       give_up_starting();
@@ -319,7 +318,10 @@ class Launcher {
   void on_ready(Entry& agent, Address address) {
     plan_.hosts[agent.machine].address = address;
     agent.ready = true;
-    if (agent.joining) return Agents::send(agent, "start", {{"addresses", Json::array()}});
+    if (agent.joining) {
+      const bool rejoins = rejoins_.is_trying(plan_.hosts[agent.machine]);
+      return Agents::send(agent, "start", {{"addresses", Json::array()}, {"rejoins", rejoins}});
+    }
     if (result_.settled() || count([](const Entry& one) { return !one.ready; }) > 0) return;
     started_ = true;
     if (plan_.members.empty()) transcript_.record_start();
@@ -348,17 +350,9 @@ class Launcher {
     if (agent.ended) return;
     if (agent.joining) result_.expect_another();
     additions_.succeed(agent, id);
-    rejoins_.joined(plan_.hosts[agent.machine]);
+    rejoins_.joined(agent);
     write_note();
     repeat_orders(agent);
-  }
-
-  // One that was cut off for long has given up without hearing of it. One that has had SIGTERM is
-  // meant to go.
-  bool has_been_expelled(const Entry& agent, const Json& outcome) const {
-    return outcome.value("status", 0) == protocol::kUnfinishedStatus && !outcome.at("majority") &&
-           !outcome.value("was_told_to_end", false) &&
-           (outcome.at("expelled") || result_.is_outlived(key_of(agent)));
   }
 
   void on_ended(Entry& agent, const Json& outcome) {
@@ -366,8 +360,7 @@ class Launcher {
     if (std::exchange(agent.ended, true)) return;
     note_outcome(id_of(agent), outcome);
     job_end_.machine_gone(id_of(agent));
-    if (plan_.has_teams() && has_been_expelled(agent, outcome))
-      rejoins_.expelled(plan_.hosts[agent.machine]);
+    rejoins_.ended(agent, outcome);
     if (outcome.contains("ordered")) end_job(outcome.at("ordered"));
     const std::string why = outcome.value("lost", "");
     if (why.empty() || result_.settled()) return;
@@ -587,10 +580,10 @@ class Launcher {
   Signals signals_;
   Agents agents_;
   Additions additions_{plan_, agents_, clock_};
-  Rejoins rejoins_{plan_, additions_, clock_};
   Spool spool_{{plan_.programs[0].directory, "/tmp"}};
   Transcript transcript_;
   JobResult result_;
+  Rejoins rejoins_{plan_, agents_, additions_, result_, poller_, clock_};
   StdinFeed stdin_;
   JobEndProbe job_end_;
   OtherHosts other_hosts_{plan_, poller_};

@@ -172,6 +172,8 @@ Json AdminDesk::describe_job() const {
                         {"state", is_joining ? "joining" : name_of(snapshot.machines.at(id))},
                         {"health", name_of(health.summary())}});
     if (health.slowness) machines.back()["slow"] = describe_slowness(health.slowness);
+    if (snapshot.stuck_with.contains(id))
+      machines.back()["stuck_with"] = snapshot.stuck_with.at(id);
   }
   const Directory& directory = engine_.directory();
   const auto machines_of = [&](Rank first, Rank end) {

@@ -24,7 +24,11 @@ void AdminDesk::ask_to_admit(Visitor& visitor, const Json& request) {
   }
   visitor.is_newcomer = true;
   admissions_.insert(visitor.admission);
-  engine_.admit(visitor.admission, host.entry());
+  bool was_draining = false;
+  for (MachineId id = 0; id < plan_.hosts.size(); ++id) {
+    if (plan_.hosts[id].name == host.name) was_draining = engine_.health(id).draining;
+  }
+  engine_.admit(visitor.admission, host.entry(), was_draining && request.at("rejoins"));
 }
 
 void AdminDesk::admission_refused(std::uint64_t token, const std::string& why) {

@@ -1,6 +1,9 @@
 // How a registrar does without a machine that the job has set aside. For lists that has failed.
 // Its copies still count, but while it is away they are made again elsewhere, and no round waits
 // for it to settle or doubt them. A census does not take its word for what it held before.
+//
+// One that is away for a stuck link may still reach most machines. So the calls of its ranks are
+// served, and a last copy is fetched from it, unless this machine cannot reach it.
 #include "protocol/checkpoint/registrar.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -17,23 +20,30 @@ void Registrar::follow_absences() {
   const std::set<MachineId> before = std::exchange(away_, layout.away());
   std::vector<MachineId> changed;
   std::ranges::set_symmetric_difference(before, away_, std::back_inserter(changed));
-  if (changed.empty()) return;
+  queue_.insert(queue_.begin(), parked_.begin(), parked_.end());
+  if (!std::exchange(parked_, {}).empty()) ahead_of_repair_ = 0;
   for (const MachineId machine : changed) {
     if (is_writing_at(machine)) asked_.reset();
     if (before.contains(machine)) follow_return(machine);
   }
   if (phase_ != Phase::kRepairing && phase_ != Phase::kSaving) return;
   std::erase_if(awaited_, [&](const auto& each) {
-    if (each.second.verb != Verb::kCopy || !layout.is_away(each.second.source)) return false;
-    next_.segments[each.first.second].copies[1] = {};
+    const auto& [holder, order] = each;
+    if (order.verb != Verb::kCopy) return false;
+    const bool has_just_left =
+        layout.is_away(order.source) && !before.contains(order.source.machine);
+    if (!has_just_left && !layout.is_out_of_reach(order.source) &&
+        !layout.are_stuck(order.source, holder.first)) {
+      return false;
+    }
+    next_.segments[holder.second].copies[1] = {};
+    if (phase_ == Phase::kSaving) sure_.insert(holder);
     return true;
   });
 }
 
 // Or its failure. A copy there may have yet to settle, and is no base for a save until then.
 void Registrar::follow_return(MachineId machine) {
-  queue_.insert(queue_.begin(), parked_.begin(), parked_.end());
-  parked_.clear();
   ahead_of_repair_ = 0;
   for (const Holder& holder : holders()) {
     if (holder.first.machine != machine) continue;
@@ -56,7 +66,8 @@ void Registrar::do_without_absentees() {
     const auto call = calls_.find(id);
     return call != calls_.end() && std::ranges::any_of(away_, [&](MachineId machine) {
              const auto member = call->second.present.lower_bound({machine});
-             return member != call->second.present.end() && member->machine == machine;
+             return member != call->second.present.end() && member->machine == machine &&
+                    post_.layout.is_out_of_reach(*member);
            });
   };
   const bool needs_members =
@@ -88,6 +99,22 @@ void Registrar::do_without_absentees() {
       each = is_needless ? awaited_.erase(each) : std::next(each);
     }
   }
+}
+
+void Registrar::for_each_holding(bool with_list, const VisitHolding& visit) const {
+  if (!is_in_memory()) return;
+  std::vector<MachineId> machines;
+  for (const Segment& segment : list_.segments) {
+    machines.clear();
+    for (const Copy& copy : segment.copies) {
+      if (copy.survives(post_)) machines.push_back(copy.store.machine);
+    }
+    visit(machines);
+  }
+  if (!with_list) return;
+  machines.clear();
+  for (const StoreId store : post_.layout.within(name_, reach_)) machines.push_back(store.machine);
+  visit(machines);
 }
 
 }  // namespace tidelock::protocol::checkpoint

@@ -10,6 +10,9 @@
 
 namespace tidelock::protocol::checkpoint {
 
+// Is given the machines that each have all of one segment or list.
+using VisitHolding = std::function<void(std::span<const MachineId>)>;
+
 // Memory for copies. Its bytes start out unset.
 using Block = std::shared_ptr<std::byte>;
 

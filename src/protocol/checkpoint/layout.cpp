@@ -75,6 +75,15 @@ void Layout::set_seat_changes(std::uint32_t count) {
   }
 }
 
+void Layout::set_stuck_pairs(const StuckPairs& pairs) {
+  news_ |= std::exchange(stuck_pairs_, pairs) != pairs;
+}
+
+bool Layout::has_stuck_link(MachineId id) const {
+  return std::ranges::any_of(
+      stuck_pairs_, [id](const auto& pair) { return pair.first == id || pair.second == id; });
+}
+
 std::set<MachineId> Layout::away() const {
   std::set<MachineId> found = absentees_;
   std::erase_if(found, [&](MachineId machine) { return !is_away({machine}); });
@@ -308,6 +317,7 @@ bool Layout::may_have_known_alone(const std::vector<MachineId>& lost) const {
 int Layout::fitness(StoreId first, StoreId second) const {
   if (failed(second) || second.machine == first.machine || is(second.machine, Readiness::kJoining))
     return 0;
+  if (are_stuck(first, second)) return kUsable;
   return kUsable | (is_prompt(second) ? kPrompt : 0) | separation(first.machine, second.machine) |
          (must_empty(second) ? 0 : kStaying);
 }

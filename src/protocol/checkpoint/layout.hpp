@@ -35,6 +35,7 @@ class Layout {
   // A machine that has joined is known from the first of these calls that names it.
   void set_state(MachineId machine, MachineState state);
   void set_readiness(MachineId machine, Readiness readiness);
+  void set_stuck_pairs(const StuckPairs& pairs);
   // It takes in so many of the directory's.
   void set_seat_changes(std::uint32_t count);
   // That many seats are: see Line.
@@ -59,10 +60,10 @@ class Layout {
            number_of(store.slot) < stores_on(directory_.machine(store.machine));
   }
   bool failed(StoreId store) const { return is_final(machines_[store.machine].state); }
-  // Neither silent nor slow.
+  // Neither silent, slow nor away.
   bool is_prompt(StoreId store) const {
     return machines_[store.machine].state == MachineState::kLive &&
-           !is(store.machine, Readiness::kSlow);
+           !is(store.machine, Readiness::kSlow) && !is_away(store);
   }
   std::uint32_t seat_changes() const { return seat_changes_; }
   // It keeps no lists, and its copies may be replaced without its knowledge.
@@ -71,11 +72,18 @@ class Layout {
   bool was_aside_since(StoreId store, std::uint64_t changes) const {
     return is_aside(store) || machines_[store.machine].seated_at > changes;
   }
-  // It is aside, and still silent. Nobody waits for it who has a choice.
-  bool is_away(StoreId store) const {
+  // It is aside, and this machine cannot reach it.
+  bool is_out_of_reach(StoreId store) const {
     return is_aside(store) && machines_[store.machine].state != MachineState::kLive;
   }
+  // Or it is aside, and some link with it is stuck. Nobody waits for it who has a choice.
+  bool is_away(StoreId store) const {
+    return is_out_of_reach(store) || (is_aside(store) && has_stuck_link(store.machine));
+  }
   std::set<MachineId> away() const;
+  bool are_stuck(StoreId one, StoreId other) const {
+    return stuck_pairs_.contains(std::minmax(one.machine, other.machine));
+  }
   bool is_draining(StoreId store) const { return is(store.machine, Readiness::kDraining); }
   std::set<MachineId> failed_machines() const;
   std::vector<StoreId> all_stores() const;
@@ -167,6 +175,7 @@ class Layout {
   bool is_vacant(SeatId id) const {
     return seats_[id].left_at != 0 || failed({seats_[id].machine});
   }
+  bool has_stuck_link(MachineId id) const;
   void learn_of(MachineId machine);
   void take_seat_change();
   bool may_have_lost_list(const Name& name, bool ever) const;
@@ -185,6 +194,7 @@ class Layout {
   std::uint32_t seat_changes_ = 0;
   std::uint32_t written_off_changes_ = 0;
   std::set<MachineId> absentees_;  // that have not failed
+  StuckPairs stuck_pairs_;
   std::uint32_t hosts_ = 0;
   bool news_ = false;
   mutable std::optional<Ring> ring_;                  // made when it is needed

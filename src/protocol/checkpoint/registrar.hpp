@@ -46,8 +46,11 @@ class Registrar : TermState {
   bool unneeded() const;
   // Whether the list is safe without this store.
   bool may_leave() const;
-  // Whether its list, which may be a replica, has a segment with one copy left.
-  bool awaits_repair() const { return !list_.segments.empty() && list_.surviving(post_) == 1; }
+  // Of each segment in its list, which may be a replica. Then perhaps of the list itself.
+  void for_each_holding(bool with_list, const VisitHolding& visit) const;
+  std::optional<Reach> reach_of_list() const {
+    return is_in_memory() ? std::optional(reach_) : std::nullopt;
+  }
   bool is_moving_list() const { return (is_moving_ || is_short_) && has_list(); }
   void describe(Snapshot& snapshot) const;
 

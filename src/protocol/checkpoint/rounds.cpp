@@ -356,7 +356,7 @@ void Registrar::repair(std::uint32_t segment, std::optional<StoreId> home) {
     std::swap(first, second);
   const bool is_move = second.survives(post_);
   if (!is_move) second = {};
-  if (layout.is_away(first.store)) return;
+  if (layout.is_out_of_reach(first.store)) return;
   if (home) return order_copy(segment, first, *home, std::nullopt, true);
   if (is_move && layout.is_fittest(first.store, second.store)) return;
   const auto partner = layout.draw_partner(name_, first.store, segment + repairs_, full_);

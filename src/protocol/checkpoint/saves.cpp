@@ -78,7 +78,7 @@ std::optional<StoreId> Registrar::partner_with_room(StoreId first, std::uint32_t
 // Orders the segment's next copy, if it lacks one. Returns false if that has ended the save.
 bool Registrar::place_copy(std::uint32_t segment) {
   auto& [first, second] = next_.segments[segment].copies;
-  if (!first.survives(post_) || post_.layout.is_away(first.store)) {
+  if (!first.survives(post_) || post_.layout.is_out_of_reach(first.store)) {
     start_save_again(0s);
     return false;
   }

@@ -143,6 +143,7 @@ void CheckpointStore::spread_news() {
   notices_.machines_changed();
   take_folder_if_due();  // the last one may have been expelled, and still be writing
   for (auto& [name, registrar] : registrars_) registrar.machines_changed();
+  fellows_.clear();
   review_names();
   tick();
 }
@@ -159,7 +160,7 @@ void CheckpointStore::take_folder_if_due() {
 void CheckpointStore::leave_seat() {
   for (auto& [name, registrar] : registrars_) registrar.give_up_list();
   registrars_.clear();
-  for (std::set<Name>* names : {&due_, &moving_, &endangered_}) names->clear();
+  for (std::set<Name>* names : {&due_, &moving_}) names->clear();
   if (cataloguer_) former_cataloguers_.emplace_back(std::move(cataloguer_))->resign();
 }
 
@@ -184,7 +185,7 @@ void CheckpointStore::advance(Registrars::iterator place) {
   };
   note(due_, registrar.wants_tick());
   note(moving_, registrar.is_moving_list());
-  note(endangered_, registrar.awaits_repair());
+  fellows_.follow(place->first, registrar.reach_of_list());
   if (!is_needed) registrars_.erase(place);
 }
 

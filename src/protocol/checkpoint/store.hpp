@@ -9,6 +9,7 @@
 
 #include "protocol/checkpoint/cataloguer.hpp"
 #include "protocol/checkpoint/copies.hpp"
+#include "protocol/checkpoint/fellow_count.hpp"
 #include "protocol/checkpoint/image_clerk.hpp"
 #include "protocol/checkpoint/notices.hpp"
 #include "protocol/checkpoint/registrar.hpp"
@@ -38,6 +39,7 @@ class CheckpointStore {
   void machine_changed(MachineId machine, MachineState state, Readiness readiness);
   void set_seat_changes(std::uint32_t count) { post_.layout.set_seat_changes(count); }
   void set_established(std::uint32_t seats) { post_.layout.set_established(seats); }
+  void set_stuck_pairs(const StuckPairs& pairs) { post_.layout.set_stuck_pairs(pairs); }
   void spread_news();
   void take_folder_if_due();  // as its cataloguer
   void write_off(MachineId machine) { post_.layout.write_off(machine); }
@@ -53,7 +55,10 @@ class CheckpointStore {
   }
   // Its machine is draining, and no checkpoint would be less safe without this store.
   bool is_drained() const;
-  bool knows_of_repairs() const { return !endangered_.empty(); }
+  void for_each_holding(bool with_lists, const VisitHolding& visit) const {
+    for (const auto& [name, registrar] : registrars_) registrar.for_each_holding(with_lists, visit);
+  }
+  const cluster::Fellows& fellows() const { return fellows_.fellows(); }
   bool wants_tick() const {
     return !due_.empty() || copies_.has_bookings() || (cataloguer_ && cataloguer_->wants_tick());
   }
@@ -86,7 +91,7 @@ class CheckpointStore {
   // Some of their names, so that only news of a machine costs in proportion to all.
   std::set<Name> due_;  // at the next tick
   std::set<Name> moving_;
-  std::set<Name> endangered_;
+  FellowCount fellows_{post_};
   std::unique_ptr<Cataloguer> cataloguer_;
   std::vector<std::unique_ptr<Cataloguer>> former_cataloguers_;  // the disk may yet call them
   std::uint32_t seat_changes_ = 0;                               // that it has followed

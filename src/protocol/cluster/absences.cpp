@@ -1,9 +1,9 @@
-// A view sets a silent machine aside, so that checkpoints need not wait for its expulsion. It then
-// keeps no lists, as if it had failed, but is a member in all else. It asks for a new seat itself,
-// which shows that it knows.
+// A view sets a machine aside that is silent, or to blame for a stuck link, so that checkpoints
+// need not wait for its expulsion. It then keeps no lists, as if it had failed, but is a member in
+// all else. It asks for a new seat itself, which shows that it knows.
 //
 // None is set aside that may have missed another's absence and any further loss. So of a list's
-// three holders one is left who can pass it on, or has done so, unless two have failed. And one
+// three holders one is left who can pass it on, or has done so. And one
 // that is aside cannot commit a list without a successor who would hear of that, so what its ranks
 // save is never lost to a rival registrar.
 #include "protocol/checkpoint/layout.hpp"
@@ -35,30 +35,65 @@ MachineSet Gossip::unseated() const {
 }
 
 void Gossip::follow_rest(MachineId machine, const Heartbeat& heartbeat) {
-  if (heartbeat.lists_rested == 0 || heartbeat.view < followed_view_) return;
+  if ((heartbeat.lists_rested == 0 && !has_checkpoints_) || heartbeat.view < followed_view_) return;
   const std::uint32_t present = turnover();
   if (heartbeat.lists_rested < present) return;
   Losses& followed = lists_rested_[machine];
   if (followed.turnover != present) followed = {unseated(), directory_.seat_changes(), present};
+  followed.fellows = heartbeat.fellows.value_or(Fellows{});
 }
 
-// Each of its lists had three holders, or all that were established, when it last said that it had
-// passed them on. Failing that, it was so at the last write-off.
-//
-// With teams, a list that failures alone have left to it is no reason to wait. Nobody else knows of
-// it, so the machine is about to be expelled, unless the repairs that it holds up put that off.
-bool Gossip::may_have_only_list(MachineId machine) const {
+// The losses since it last said that it had passed its lists on, or else since the last write-off.
+// Each of them then had three holders, or all that were established.
+MachineSet Gossip::missed_by(MachineId machine) const {
   const auto rested = lists_rested_.find(machine);
-  const Losses& followed = rested == lists_rested_.end() ? written_off_ : rested->second;
-  if (rested != lists_rested_.end() && followed.turnover == turnover()) return false;
-  MachineSet lost = losses_since(followed).set(machine);
+  return losses_since(rested == lists_rested_.end() ? written_off_ : rested->second);
+}
+
+// The established ones.
+MachineSet Gossip::seated_but(const MachineSet& lost) const {
   MachineSet others = ~(lost | unseated());
   others.resize(established_.machines);
-  if (others.none()) return true;
-  if (directory_.start().has_teams() && (lost - roster_.final()).count() == 1) return false;
+  return others;
+}
+
+bool Gossip::may_have_all_of_a_list(MachineSet lost) const {
+  if (seated_but(lost).none()) return true;
   for_each_machine(MachineSet(lost),
                    [&](MachineId each) { lost[each] = !directory_.has_retired(each); });
   return lost.count() > checkpoint::Layout::kSuccessors;
+}
+
+// Machines that have failed can have made no new list with it since it named its fellows.
+bool Gossip::may_have_only_list(MachineId machine) const {
+  const auto rested = lists_rested_.find(machine);
+  if (rested != lists_rested_.end() && rested->second.turnover == turnover()) return false;
+  const MachineSet missed = missed_by(machine).reset(machine);
+  if (!may_have_all_of_a_list(MachineSet(missed).set(machine))) return false;
+  if (rested == lists_rested_.end() || !directory_.start().has_teams() ||
+      !missed.is_subset_of(roster_.final()) || seated_but(MachineSet(missed).set(machine)).none()) {
+    return true;
+  }
+  bool shares_one = false;
+  for_each_machine(missed, [&](MachineId one) {
+    for_each_machine(missed, [&](MachineId other) {
+      shares_one |= rested->second.fellows.has(Fellows::mark_of(one, other));
+    });
+  });
+  return shares_one;
+}
+
+// Otherwise nobody may be left to say who has a last copy. One that is aside has passed this test.
+bool Gossip::are_all_lists_heard(Time now) const {
+  if (!has_checkpoints_) return true;
+  MachineSet quiet = roster_.quiet(now) & views_.electorate();
+  if (quiet.any()) quiet -= unseated();
+  bool are_heard = true;
+  for_each_machine(quiet, [&](MachineId machine) {
+    const MachineSet lost = missed_by(machine) | quiet;
+    are_heard = are_heard && (roster_.is_one_fault(lost) || !may_have_all_of_a_list(lost));
+  });
+  return are_heard;
 }
 
 // A machine may have its new seat before everybody has found it live.
@@ -71,14 +106,22 @@ void Gossip::change_seat(MachineId machine, Time now) {
 }
 
 // A second would cost the first its way of outliving all the others: see Machine::seat_changed().
-// That is worth it only with teams, where a second silence puts off the first one's expulsion.
+// That is worth it only with teams, whose machines are then expelled early.
+//
+// The sick end of a stuck link is the last to hear how the trials went, so it blames nobody.
 std::optional<MachineId> Gossip::next_absentee(Time now) const {
-  if (!has_checkpoints_ || detector_.silent().none() || !roster_.has_had_majority(now)) return {};
-  const MachineSet silent = detector_.silent() & views_.electorate();
+  if (!has_checkpoints_ || !roster_.has_had_majority(now)) return {};
+  MachineSet absent = detector_.silent();
+  if (const MachineSet stuck = roster_.stuck(timing::kStallTried, now);
+      stuck.any() && !roster_.suspects(now)[self_]) {
+    absent |= stuck;
+  }
+  absent &= views_.electorate();
+  if (absent.none()) return {};
   const MachineSet aside = unseated() - roster_.final();
-  if (!directory_.start().has_teams() && (silent.count() != 1 || aside.any())) return {};
+  if (!directory_.start().has_teams() && (absent.count() != 1 || aside.any())) return {};
   std::optional<MachineId> found;
-  for_each_machine(silent - aside, [&](MachineId machine) {
+  for_each_machine(absent - aside, [&](MachineId machine) {
     const auto back = returned_at_.find(machine);
     const bool is_just_back = back != returned_at_.end() && now - back->second < timing::kHarmless;
     if (!found && !is_just_back && !may_have_only_list(machine)) found = machine;
@@ -86,9 +129,11 @@ std::optional<MachineId> Gossip::next_absentee(Time now) const {
   return found;
 }
 
-// The view that a lifeline told of may have been lost with all who knew it.
+// A machine stays aside while its links are stuck. The view that a lifeline told of may have been
+// lost with all who knew it.
 void Gossip::wish_for_seats(Time now) {
   wishes().seats.clear();
+  if (directory_.is_aside(self_) && stalls_.suspects(~roster_.live(), 0s, now)[self_]) return;
   const auto machine = directory_.is_aside(self_) || is_told_aside_ ? self_ : next_absentee(now);
   if (!machine) return;
   const SeatWish wish{directory_.seat_changes(), *machine};

@@ -21,6 +21,10 @@ class Chronicle {
   // See Membership::Host::views_lost(). Only the last time matters.
   void views_lost() { views_lost_at_ = ++serial_; }
 
+  // Calls visit(holders) for each mirrored window. They are none unless it is held.
+  void for_each_window(const auto& visit) const {
+    for (const auto& [name, its] : placements_) visit(its.back().second.holders);
+  }
   // A machine that makes these changes in order knows all that matters of those that were made.
   std::vector<Recap> recaps(std::vector<WorldId> running) const;
 

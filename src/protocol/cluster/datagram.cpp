@@ -17,15 +17,18 @@ concept Is = std::same_as<std::remove_const_t<T>, Section>;
 template <class T>
 concept Scalar = std::is_integral_v<T> || std::is_enum_v<T>;
 
+void fields(auto& io, Is<Fellows> auto& s) {
+  for (auto& byte : s.bits) io(byte);
+}
 void fields(auto& io, Is<Heartbeat> auto& s) {
   io(s.clock_ns, s.echo, s.wants_reply, s.view, s.news_received, s.news_digest, s.ages,
-     s.news_logged, s.full, s.lists_rested);
+     s.news_logged, s.full, s.lists_rested, s.fellows);
 }
 void fields(auto& io, Is<WorldId> auto& s) { io(s); }
 void fields(auto& io, Is<MachineId> auto& s) { io(s); }
 void fields(auto& io, Is<SlotRun> auto& s) { io(s.machine, s.first, s.count); }
 void fields(auto& io, Is<Admission> auto& s) {
-  io(s.token, s.entry.name, s.entry.domain, s.entry.slots, s.entry.address.port);
+  io(s.token, s.entry.name, s.entry.domain, s.entry.slots, s.entry.address.port, s.is_draining);
   for (auto& byte : s.entry.address.ip.bytes) io(byte);
 }
 void fields(auto& io, Is<mirror::Placement> auto& s) {
@@ -83,14 +86,14 @@ void fields(auto& io, Is<WorldReport> auto& s) {
 void fields(auto& io, Is<Parting> auto& s) { io(s.resigned); }
 void fields(auto& io, Is<CutOff> auto& s) { io(s.machines); }
 void fields(auto& io, Is<Hail> auto& s) { io(s.is_answer); }
-void fields(auto& /*io*/, Is<Repairs> auto& /*s*/) {}
+void fields(auto& io, Is<Stakes> auto& s) { io(s.needed, s.holders, s.twins); }
 void fields(auto& io, Is<Round> auto& s) { io(s.number, s.joined, s.view, s.news_logged); }
 void fields(auto& io, Is<StopProgress> auto& s) {
   io(s.cause, s.signalled, s.saved, s.sealed, s.written);
 }
 void fields(auto& io, Is<Datagram> auto& s) {
   io(s.heartbeat, s.ballot, s.view, s.news, s.progress, s.notice, s.parting, s.cut_off, s.hail,
-     s.round, s.repairs, s.stop);
+     s.round, s.stakes, s.stop);
 }
 
 using Count = std::uint16_t;
@@ -318,6 +321,7 @@ bool is_valid(const NewsItem& item, const Directory& directory) {
     case NewsItem::Kind::kEstablished:
     case NewsItem::Kind::kSlow:
     case NewsItem::Kind::kDraining:
+    case NewsItem::Kind::kCheckpoints:
       return item.subject < machines;
     case NewsItem::Kind::kRankFailed:
     case NewsItem::Kind::kRank:
@@ -356,7 +360,7 @@ bool is_valid(const WorldReport& report, const Directory& directory) {
 bool is_valid(const Datagram& datagram, const Directory& directory) {
   const std::size_t machines = directory.machines();
   const auto& [heartbeat, ballot, view, news, progress, notice, parting, cut_off, hail, round,
-               repairs, stop] = datagram;
+               stakes, stop] = datagram;
   const auto valid_item = [&](const NewsItem& item) { return is_valid(item, directory); };
   const auto is_modest = [](const Admission& each) { return each.entry.slots <= kMostSlots; };
   const auto valid_changes = [&](const auto& section) {
@@ -398,6 +402,8 @@ void fit(Datagram& datagram, std::size_t machines) {
   if (progress) fit(*progress, machines);
   if (datagram.parting) datagram.parting->resigned.resize(machines);
   if (datagram.cut_off) datagram.cut_off->machines.resize(machines);
+  if (auto& stakes = datagram.stakes)
+    resize_all(machines, stakes->needed, stakes->holders, stakes->twins);
 }
 
 template <class Whole>

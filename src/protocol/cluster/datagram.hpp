@@ -10,6 +10,7 @@
 
 #include "base/directory.hpp"
 #include "protocol/attempt.hpp"
+#include "protocol/cluster/fellows.hpp"
 #include "protocol/mirror/placement.hpp"
 #include "protocol/stop_state.hpp"
 #include "protocol/timing.hpp"
@@ -46,6 +47,7 @@ struct Heartbeat {
   MachineSet full;                 // those whose paths were, as of their ages: see PathLoad
   // The last Gossip::turnover() after which all the sender's lists had reached their holders.
   std::uint32_t lists_rested = 0;
+  std::optional<Fellows> fellows;  // unless it has none
 };
 
 // The end of a world other than the first: each of its ranks has ended, or its machine is final.
@@ -62,6 +64,7 @@ struct WorldEnd {
 struct Admission {
   std::uint64_t token = 0;  // chosen by the member that asks for it
   MachineEntry entry;
+  bool is_draining = false;  // as its host was when it last left the job
 };
 
 // A SeatChange that is yet to be made.
@@ -147,6 +150,7 @@ struct NewsItem {
     kLeft,         // subject: a rank that has ended without failing, while its world has not
     kClosed,       // subject: a machine that is about to be ended, and takes no more ranks
     kUnannounced,  // subject: a rank whose End came long ago, and whose kRankFailed has not
+    kCheckpoints,  // the job has saved or restored
   };
   Kind kind{};
   std::uint32_t subject = 0;
@@ -260,8 +264,14 @@ struct Hail {
   bool is_answer = false;
 };
 
-// Some saved data is down to its last copies, so no silent machine is to be expelled early.
-struct Repairs {};
+// What would go with the machines that the sender doubts: see LastCopies.
+struct Stakes {
+  bool any() const { return needed.any() || holders.any(); }
+
+  MachineSet needed;   // these have something that no machine in contact has
+  MachineSet holders;  // these have nothing but what `twins` have too
+  MachineSet twins;
+};
 
 // See Rounds.
 struct Round {
@@ -294,7 +304,7 @@ struct Datagram {
   std::optional<CutOff> cut_off;
   std::optional<Hail> hail;
   std::optional<Round> round;
-  std::optional<Repairs> repairs;
+  std::optional<Stakes> stakes;
   std::optional<StopProgress> stop;
 };
 

@@ -79,6 +79,15 @@ void Detector::start_from(const Heartbeat& summary, Time now) {
   }
 }
 
+MachineSet Detector::unheard_for(Time age, Time now) const {
+  MachineSet found = silent_;
+  const Beat oldest = own_beat(now) - beats(age);
+  for (MachineId machine = 0; machine < stamps_.size(); ++machine) {
+    if (last_heard(machine) < oldest && !forgotten_[machine]) found.set(machine);
+  }
+  return found;
+}
+
 MachineSet Detector::presumed(Time now) const {
   MachineSet found(silent_.size());
   for (MachineId machine = 0; machine < stamps_.size() && joined_at_ != 0; ++machine) {

@@ -41,6 +41,8 @@ class Detector {
   static Time start_grace(std::size_t machines);
 
   const MachineSet& silent() const { return silent_; }
+  // Those, and the others of which no round trip is known for that long.
+  MachineSet unheard_for(Time age, Time now) const;
   // Those that this machine takes for live only because it has just joined.
   MachineSet presumed(Time now) const;
   bool is_full(MachineId machine) const { return full_[machine]; }

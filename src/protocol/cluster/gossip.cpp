@@ -23,7 +23,7 @@ Gossip::Gossip(Directory& directory, MachineId self, Owner owner, Time now)
       detector_(directory.machines(), self, now,
                 std::max(directory.start().expel_after, timing::kPairBound)),
       overlay_(directory.start().machines.size(), self, detector_, now),
-      stalls_(self, detector_, directory.start().expel_after),
+      stalls_(directory, self, detector_),
       views_(directory.start().machines.size(), self),
       roster_(directory, self, detector_, stalls_, views_, owner_.machine_changed),
       news_(directory.machines()),
@@ -40,7 +40,7 @@ void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
   }
   if (datagram.news) receive_news(from, *datagram.news, now);
   if (datagram.heartbeat) receive_heartbeat(from, *datagram.heartbeat, now);
-  if (datagram.repairs) roster_.note_repairs(now);
+  if (datagram.stakes) roster_.note_stakes(from, *datagram.stakes, now);
   if (datagram.round) receive_round(from, *datagram.round);
   if (datagram.view) receive_view(*datagram.view, now);
   if (datagram.ballot) {
@@ -163,6 +163,8 @@ void Gossip::learn(const NewsItem& item, Time now) {
   } else if (health::Account::takes(item)) {
     if (health_.apply(item)) owner_.health_changed(item.subject);
     forget_news();
+  } else if (item.kind == NewsItem::Kind::kCheckpoints) {
+    has_checkpoints_ = true;
   } else if (item.kind == NewsItem::Kind::kEstablished) {
     established_ = {item.subject + 1, item.version};
     forget_news();
@@ -175,14 +177,11 @@ void Gossip::learn(const NewsItem& item, Time now) {
   }
 }
 
-// Only the two lowest live machines propose an early expulsion, and the next may take itself for
-// one.
-void Gossip::announce_repairs(Time now) {
-  roster_.note_repairs(now);
-  const MachineSet able = roster_.live() - roster_.resigned();
-  auto to = able.find_first();
-  for (int left = 3; left > 0 && to != MachineSet::npos; --left, to = able.find_next(to)) {
-    if (to != self_) send(static_cast<MachineId>(to), {.repairs = Repairs{}});
+void Gossip::announce_stakes(const Stakes& stakes, const Stakes& own, Time now) {
+  roster_.note_stakes(self_, own, now);
+  if (!stakes.any() || !roster_.has_majority()) return;
+  for (const MachineId to : roster_.judges(now)) {
+    if (to != self_) send(to, {.stakes = stakes});
   }
 }
 
@@ -319,7 +318,7 @@ void Gossip::propose(Time now) {
   const bool is_calm = !views_.ballot() && roster_.live() == views_.members() &&
                        stalls_.involved(roster_.final(), now).none() && roster_.resigned().none();
   if ((is_calm && wishes().empty()) || roster_.has_resigned() || is_expelled()) return;
-  Views::Opinion opinion = roster_.opinion(now);
+  Views::Opinion opinion = roster_.opinion(are_all_lists_heard(now), now);
   opinion.wants_view = wishes().are_urgent() ||
                        (!wishes().ends.empty() && now - ends_wished_at_ >= opinion.deference);
   if (views_.tick(opinion, now)) follow_views(now);
@@ -364,6 +363,7 @@ void Gossip::send_heartbeat(const Overlay::Contact& turn, Time now) {
   detector_.describe(*datagram.heartbeat, turn.to, now);
   news_.describe(*datagram.heartbeat, turn.to);
   datagram.heartbeat->lists_rested = own_lists_rested_;
+  if (own_fellows_ != Fellows{}) datagram.heartbeat->fellows = own_fellows_;
   if (datagram.ballot && !datagram.ballot->changes.empty()) {  // they may fill a packet
     send(turn.to, {.ballot = std::exchange(datagram.ballot, std::nullopt)});
   }

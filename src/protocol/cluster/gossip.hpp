@@ -85,8 +85,7 @@ class Gossip {
   void catch_up(MachineId from, const Datagram& datagram, Time now);
   void wish_to_join() { wishes().joins = {self_}; }
 
-  // From now on, this machine asks for a silent one to be set aside.
-  void note_checkpoints() { has_checkpoints_ = true; }
+  // Some machine of the job has saved or restored.
   bool has_checkpoints() const { return has_checkpoints_; }
   // It was set aside by that many changes of seats.
   void note_told_aside(std::uint32_t changes) {
@@ -96,6 +95,7 @@ class Gossip {
   std::uint32_t turnover() const;
   bool may_be_moving_lists() const { return own_lists_rested_ != turnover(); }
   void note_lists_rested(std::uint32_t after) { own_lists_rested_ = after; }
+  void note_fellows(const Fellows& fellows) { own_fellows_ = fellows; }
 
   // Holds until the next call or view.
   void wish_to_retire(bool wanted);
@@ -116,11 +116,13 @@ class Gossip {
     roster_.woke(slept, now);
   }
   void excuse(MachineId machine, Time now) { detector_.excuse(machine, now); }
-  void announce_repairs(Time now);
+  // Tells those who may need them. `own` also has the stakes that each of those knows by itself.
+  void announce_stakes(const Stakes& stakes, const Stakes& own, Time now);
   void set_path_full(bool is_full) { detector_.set_path_full(is_full); }
   void stop_watching(MachineId machine) { detector_.forget(machine); }
   const Detector& detector() const { return detector_; }
   const MachineSet& electorate() const { return views_.electorate(); }
+  const Stalls& stalls() const { return stalls_; }
   const Overlay& overlay() const { return overlay_; }
   bool is_expelled() const { return roster_.final()[self_]; }  // or has retired
   const health::Account& health() const { return health_; }
@@ -146,6 +148,7 @@ class Gossip {
     MachineSet machines;
     std::uint32_t seat_changes = 0;
     std::uint32_t turnover = 0;
+    Fellows fellows;  // of the machine that had followed them
   };
 
   void receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now);
@@ -183,7 +186,11 @@ class Gossip {
   bool may_change_seat(const SeatWish& wish) const;
   void change_seat(MachineId machine, Time now);
   void wish_for_seats(Time now);
+  MachineSet missed_by(MachineId machine) const;
+  MachineSet seated_but(const MachineSet& lost) const;
+  bool may_have_all_of_a_list(MachineSet lost) const;
   bool may_have_only_list(MachineId machine) const;
+  bool are_all_lists_heard(Time now) const;
   std::optional<MachineId> next_absentee(Time now) const;
   void follow_rest(MachineId machine, const Heartbeat& heartbeat);
   MachineSet unseated() const;
@@ -208,9 +215,10 @@ class Gossip {
   std::array<std::size_t, 6> known_in_round_{};  // of machines, in the last that it joined
   int calm_rounds_ = 0;                          // in a row in which that was the same
   Losses written_off_;
-  bool has_checkpoints_ = false;
-  bool is_told_aside_ = false;                // and has yet to enter a view that says so
-  std::uint32_t own_lists_rested_ = 0;        // see Heartbeat
+  bool has_checkpoints_ = false;        // the job
+  bool is_told_aside_ = false;          // and has yet to enter a view that says so
+  std::uint32_t own_lists_rested_ = 0;  // see Heartbeat
+  Fellows own_fellows_;
   std::map<MachineId, Losses> lists_rested_;  // after which each neighbour's last had
   std::map<MachineId, Time> returned_at_;
   std::map<MachineId, std::uint32_t> fences_;

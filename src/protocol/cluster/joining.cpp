@@ -12,6 +12,10 @@ void Gossip::follow_machine_changes(const WorldChanges& changes, Time now) {
   for (const Admission& admission : changes.admissions) {
     owner_.add_machine(admission);
     grow(now);
+    if (admission.is_draining) {
+      const auto id = static_cast<MachineId>(directory_.machines() - 1);
+      learn(health_.set_draining(id, true).value(), now);
+    }
     std::erase_if(wishes().admissions,
                   [&](const Admission& wish) { return wish.token == admission.token; });
   }

@@ -361,6 +361,26 @@ bool Membership::lacks_gossip(MachineId machine, Time now) const {
   return detector.shared_clock(now) - detector.known_until(machine) > timing::kLinkLimit;
 }
 
+std::optional<StakeCount> Membership::count_stakes(Time now) const {
+  return parts_->gossip.roster().count_stakes(now);
+}
+
+StuckPairs Membership::stuck_pairs(Time now) const {
+  StuckPairs found;
+  for (const auto& [a, b] : parts_->gossip.stalls().pairs(parts_->gossip.roster().final(), 0s, now))
+    found.emplace(std::minmax(a, b));
+  return found;
+}
+
+Accusers Membership::accusers() const {
+  Accusers found;
+  for (const auto& [end, other] : parts_->gossip.stalls().charges()) {
+    if (state(end) == MachineState::kExpelled && state(other) == MachineState::kLive)
+      found[end].insert(other);
+  }
+  return found;
+}
+
 std::vector<MachineId> Membership::lifelines() const {
   std::vector<MachineId> found = parts_->gossip.overlay().neighbours();
   std::erase_if(found, [this](MachineId machine) { return is_parted(state(machine)); });
@@ -449,8 +469,11 @@ void Membership::announce_left(Rank rank, Time now) {
   parts_->settle(now);
 }
 
-void Membership::announce_repairs(Time now) {
-  if (is_running()) parts_->gossip.announce_repairs(now);
+// Every machine knows where the mirrored windows are.
+void Membership::announce_stakes(StakeCount count, Time now) {
+  const Stakes of_lists = count.stakes();
+  parts_->chronicle.for_each_window([&](const auto& holders) { count.add(holders); });
+  if (is_running()) parts_->gossip.announce_stakes(of_lists, count.stakes(), now);
 }
 
 void Membership::pass_on_death(Rank rank, Time now) {
@@ -518,8 +541,8 @@ void Membership::stop_teams(Time now) {
   close_slots(now);
 }
 
-void Membership::admit(std::uint64_t token, const MachineEntry& entry, Time now) {
-  parts_->gossip.wishes().admissions.push_back({token, entry});
+void Membership::admit(std::uint64_t token, const MachineEntry& entry, bool is_draining, Time now) {
+  parts_->gossip.wishes().admissions.push_back({token, entry, is_draining});
   parts_->review_admissions();
   if (parts_->termination.is_running()) parts_->gossip.propose(now);
   parts_->settle(now);
@@ -566,10 +589,17 @@ void Membership::request_world(const WorldRequest& request, Time now) {
   parts_->settle(now);
 }
 
-void Membership::note_checkpoints(Time /*now*/) { parts_->gossip.note_checkpoints(); }
+void Membership::note_checkpoints(Time now) {
+  if (is_running()) parts_->gossip.learn({NewsItem::Kind::kCheckpoints}, now);
+  parts_->settle(now);
+}
 
 void Membership::note_lists_rested(std::uint32_t turnover, Time /*now*/) {
   parts_->gossip.note_lists_rested(turnover);
+}
+
+void Membership::note_fellows(const Fellows& fellows, Time /*now*/) {
+  parts_->gossip.note_fellows(fellows);
 }
 
 void Membership::note_told_aside(std::uint32_t seat_changes, Time /*now*/) {

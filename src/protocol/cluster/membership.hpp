@@ -2,6 +2,7 @@
 // datagrams and time, and calls its host.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -9,6 +10,7 @@
 
 #include "base/directory.hpp"
 #include "protocol/attempt.hpp"
+#include "protocol/cluster/fellows.hpp"
 #include "protocol/health/machine_health.hpp"
 #include "protocol/mirror/placement.hpp"
 #include "protocol/now.hpp"
@@ -17,6 +19,15 @@
 #include "wire/revocation.hpp"
 
 namespace tidelock::protocol {
+
+namespace cluster {
+class StakeCount;
+}  // namespace cluster
+
+// Machines whose link is stuck, the lower first.
+using StuckPairs = std::set<std::pair<MachineId, MachineId>>;
+// For each expelled machine, the live ones with which its links were stuck through its own fault.
+using Accusers = std::map<MachineId, std::set<MachineId>>;
 
 enum class MachineState : std::uint8_t {
   kLive,
@@ -240,6 +251,10 @@ class Membership {
   std::vector<wire::RankNews> news_on(std::uint64_t topic) const;
   // No heartbeat has lately brought word of that machine, so news may not reach it.
   bool lacks_gossip(MachineId machine, Time now) const;
+  // Nothing, unless some machine is in doubt: see cluster::LastCopies.
+  std::optional<cluster::StakeCount> count_stakes(Time now) const;
+  StuckPairs stuck_pairs(Time now) const;
+  Accusers accusers() const;
   // A few machines to keep an idle connection to, so that their kernels can confirm a crash.
   std::vector<MachineId> lifelines() const;
   // While a complaint names this machine: a few others, on which to try whether its streams work.
@@ -261,8 +276,8 @@ class Membership {
 
   // The host of a silent machine has been admitted again, so a majority expels that at once.
   void announce_replaced(MachineId machine, Time now);
-  // Some copies await a repair. To be repeated while that is so, and a machine is silent.
-  void announce_repairs(Time now);
+  // With all that the lists here say. To be repeated for as long as count_stakes() gives one.
+  void announce_stakes(cluster::StakeCount count, Time now);
   // For a rank whose own machine has not announced its failure in time.
   void pass_on_death(Rank rank, Time now);
   void announce_draining(MachineId machine, bool draining, Time now);
@@ -309,9 +324,10 @@ class Membership {
   void finish_stop_stage(StopStage stage, Time now);
   // No request will choose this machine any more.
   void close_slots(Time now);
-  // A store here is in use, and may come to wait for a silent machine: see cluster/absences.cpp.
+  // A store here is in use, and may come to wait for an absent machine: see cluster/absences.cpp.
   void note_checkpoints(Time now);
   void note_lists_rested(std::uint32_t turnover, Time now);
+  void note_fellows(const cluster::Fellows& fellows, Time now);
   void note_told_aside(std::uint32_t seat_changes, Time now);
   // These replace this machine's earlier wishes, though a ballot may still have one of those.
   void wish_placements(const std::vector<mirror::Placement>& placements, Time now);
@@ -319,7 +335,7 @@ class Membership {
   // Asks for a machine to be added. Unless the job ends first, that happens or is refused. A
   // refusal for want of a majority is not final. If no welcome can be delivered, call
   // crash_confirmed().
-  void admit(std::uint64_t token, const MachineEntry& entry, Time now);
+  void admit(std::uint64_t token, const MachineEntry& entry, bool is_draining, Time now);
   // Only for the machine that asked. From then on, a close of one of its connections may count as
   // its crash only where the new machine is known: see Views::is_quorum. There is none once this
   // machine is out, for it may then know of views whose changes it has not made.

@@ -3,7 +3,12 @@
 
 #include <bit>
 
+#include "base/invariant.hpp"
+
 namespace tidelock::protocol::cluster {
+
+// The lowest may be too slow to find anybody silent, or have fallen silent itself.
+constexpr std::size_t kJudges = 2;
 
 Roster::Roster(const Directory& directory, MachineId self, Detector& detector, const Stalls& stalls,
                const Views& views, Report report)
@@ -24,6 +29,8 @@ Roster::Roster(const Directory& directory, MachineId self, Detector& detector, c
 
 void Roster::set_state(MachineId machine, MachineState state) {
   if (states_[machine] == state) return;
+  invariant(!is_final(states_[machine]) && (!cut_off_[machine] || is_final(state)),
+            "no machine returns that has failed or been cut off");
   states_[machine] = state;
   cut_off_[machine] = state == MachineState::kCutOff;
   unreachable_[machine] = state == MachineState::kCutOff || state == MachineState::kUnreachable;
@@ -50,6 +57,7 @@ MachineSet Roster::silent_for(Time age, Time now) const {
 void Roster::woke(Time slept, Time now) {
   sleeps_.erase(sleeps_.begin(), sleeps_.lower_bound(now - expel_after_));
   sleeps_[now] += slept;
+  if (slept >= timing::kLease) stirred_at_ = now;
 }
 
 bool Roster::has_just_been_stopped(Time now) const {
@@ -98,60 +106,106 @@ void Roster::review(Time now) {
     majority_since_ = now;
   }
   for_each_machine((out_of_reach ^ unreachable_) - cut_off_, [&](MachineId machine) {
+    if (!out_of_reach[machine]) stirred_at_ = now;
     set_state(machine, out_of_reach[machine] ? MachineState::kUnreachable : MachineState::kLive);
   });
 }
 
+// The sick machine may be the one that proposes, and the last to hear how the trials went.
 MachineSet Roster::suspects(Time now) const {
-  return detector_.silent() | detector_.presumed(now) | stalls_.suspects(~live(), now) | resigned();
+  return detector_.silent() | detector_.presumed(now) | resigned() |
+         stalls_.suspects(~live(), timing::kStallTried, now);
 }
 
-// One machine, or some of one named domain of several. No copy has its twin among such machines.
-bool Roster::is_one_fault(const MachineSet& silent) const {
-  if (silent.count() == 1) return true;
-  const std::string& domain = directory_.machine(silent.find_first()).domain;
-  MachineSet inside(silent.size());
-  for_each_machine(~final_, [&](MachineId machine) {
-    inside[machine] = directory_.machine(machine).domain == domain;
-  });
-  return !domain.empty() && silent.is_subset_of(inside) && !(inside | final_).all();
+bool Roster::is_one_fault(const MachineSet& machines) const {
+  if (machines.count() <= 1) return true;
+  const std::string& domain = directory_.machine(machines.find_first()).domain;
+  MachineSet inside(machines.size());
+  for (MachineId id = 0; id < inside.size(); ++id)
+    inside[id] = directory_.machine(id).domain == domain;
+  return !domain.empty() && machines.is_subset_of(inside) && !(inside | final_).all();
 }
 
-// The silent machines that need not be given --expel-after, since their ranks start again elsewhere
-// and nothing that was saved goes with them. An eviction counts only if it cannot have got through.
-MachineSet Roster::dispensable(Time now) const {
-  MachineSet found =
-      silent_for(timing::kEarlyExpelAfter - timing::kStampLag + timing::kUsualStampLag, now);
-  if (found.none() || now < repairs_until_ || !is_one_fault(detector_.silent()))
-    return found.reset();
-  if (directory_.start().has_teams()) return found;
-  for_each_machine(MachineSet(found), [&](MachineId machine) {
-    const auto evicted = evicted_at_.find(machine);
-    found[machine] = evicted != evicted_at_.end() &&
-                     detector_.since(machine) <= evicted->second + 2 * timing::kStampLag;
+std::optional<StakeCount> Roster::count_stakes(Time now) const {
+  const MachineSet doubtful = quiet(now) | stalls_.involved(final_, now);
+  if (doubtful.none()) return std::nullopt;
+  return StakeCount(doubtful, ~live() | stuck(0s, now));
+}
+
+// One more than those that propose, since the next may take itself for one.
+std::vector<MachineId> Roster::judges(Time now) const {
+  const MachineSet unfit = suspects(now);
+  std::vector<MachineId> found;
+  std::size_t fit = 0;
+  for_each_machine(live() - resigned_, [&](MachineId machine) {
+    if (fit > kJudges) return;
+    found.push_back(machine);
+    fit += unfit[machine] ? 0 : 1;
   });
   return found;
 }
 
-Views::Opinion Roster::opinion(Time now) const {
+// A machine that can be heard but cannot hear takes all the others for absent.
+void Roster::note_stakes(MachineId from, const Stakes& stakes, Time now) {
+  if (!detector_.silent()[from]) last_copies_.note(from, stakes, now);
+}
+
+bool Roster::may_have_last_copy(MachineId machine, Time heard_within, Time now) const {
+  const MachineSet present = live() - detector_.unheard_for(heard_within, now) - stuck(0s, now);
+  return last_copies_.may_be_on(machine, present, now);
+}
+
+// Unless its ranks start again elsewhere. An eviction counts only if it cannot have got through.
+bool Roster::is_awaited_by_ranks(MachineId machine) const {
+  if (directory_.start().has_teams()) return false;
+  const auto evicted = evicted_at_.find(machine);
+  return evicted == evicted_at_.end() ||
+         detector_.since(machine) > evicted->second + 2 * timing::kStampLag;
+}
+
+// The silent machines that need not be given --expel-after. Whatever one holds must also be on a
+// machine that has been heard since it was found silent.
+//
+// Machines that were cut off together return one by one, and a suspension joins the cuts on both
+// its sides. So the time begins again with each return, and when this machine wakes.
+MachineSet Roster::dispensable(Time delay, Time now) const {
+  constexpr Time kFoundAfter = timing::kSilenceLimit - timing::kStampLag;
+  constexpr Time kDueAfter = timing::kEarlyExpelAfter - timing::kStampLag + timing::kUsualStampLag;
+  MachineSet found(states_.size());
+  MachineSet seated = detector_.silent();
+  for_each_machine(detector_.silent(), [&](MachineId machine) {
+    seated[machine] = directory_.has_joined(machine) && !directory_.is_aside(machine);
+    const Time age = now - std::max(detector_.since(machine), stirred_at_);
+    found[machine] =
+        age >= kDueAfter + delay && !is_awaited_by_ranks(machine) &&
+        !may_have_last_copy(machine, std::min(age - kFoundAfter, timing::kHarmless), now);
+  });
+  return is_one_fault(seated) ? found : found.reset();
+}
+
+Views::Opinion Roster::opinion(bool knows_stakes, Time now) const {
   Views::Opinion opinion{crashed_, live(), suspects(now), MachineSet(states_.size())};
   // The lowest live machine may see things otherwise, so the others follow in widening waves.
   MachineSet lower = opinion.live - resigned_;
   lower.resize(self_);
   opinion.deference = static_cast<int>(std::bit_width(lower.count())) * views_.patience();
-  if (has_had_majority(now - opinion.deference)) {
-    // The first complaint must wait for the trials, which show the end that is at fault.
-    const Time age = std::max(expel_after_, timing::kPairBound) + opinion.deference;
-    opinion.overdue = silent_for(expel_after_ + opinion.deference, now) |
-                      stalls_.culprits(~opinion.live | resigned_, age, now);
-    if (lower.none()) opinion.overdue |= resigned();
-    // The lowest may be too slow to find anybody silent, or have fallen silent itself.
-    if (lower.count() <= 1) {
-      const MachineSet early = dispensable(lower.none() ? now : now - timing::kProbeEvery);
-      opinion.overdue |= early;
-      opinion.is_in_haste = early.any();
-    }
-  }
+  if (!has_had_majority(now - opinion.deference)) return opinion;
+  opinion.overdue = silent_for(expel_after_ + opinion.deference, now);
+  if (lower.none()) opinion.overdue |= resigned();
+  // The first complaint must wait for the trials, which show the end that is at fault.
+  const Time age = std::max(expel_after_, timing::kPairBound) + opinion.deference;
+  // A last copy may never get out, and must not hold the job up for ever.
+  if (const Time limit = directory_.start().hold_limit; limit != 0s)
+    opinion.overdue |= stuck(age + limit, now);
+
+  lower.resize(states_.size());
+  if (!knows_stakes || (lower - opinion.suspects).count() >= kJudges) return opinion;
+  for_each_machine(stuck(age, now), [&](MachineId machine) {
+    if (!may_have_last_copy(machine, timing::kHarmless, now)) opinion.overdue.set(machine);
+  });
+  const MachineSet early = dispensable(lower.none() ? 0s : timing::kProbeEvery, now);
+  opinion.overdue |= early;
+  opinion.is_in_haste = early.any();
   return opinion;
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "protocol/cluster/last_copies.hpp"
 #include "protocol/cluster/membership.hpp"
 #include "protocol/cluster/stalls.hpp"
 #include "protocol/cluster/views.hpp"
@@ -46,20 +47,35 @@ class Roster {
   void note_eviction(MachineId machine, Time now) {
     evicted_at_[machine] = now;
   }  // of a rank there
-  void note_repairs(Time now) { repairs_until_ = now + timing::kRepairsMemory; }
+  void note_stakes(MachineId from, const Stakes& stakes, Time now);
   void woke(Time slept, Time now);
   // For long enough to make an answer late.
   bool has_just_been_stopped(Time now) const;
   // Brings the states that are not final up to date.
   void review(Time now);
 
+  // Those that no harmless fault would keep unheard for so long. The silent are among them.
+  MachineSet quiet(Time now) const { return detector_.unheard_for(timing::kHarmless, now); }
+  // The ends that are to blame for the pairs which have been stuck for that long.
+  MachineSet stuck(Time age, Time now) const {
+    return stalls_.culprits(~live() | resigned_, age, now);
+  }
+  // One machine, or some of one named domain of several. No list has all its holders there.
+  bool is_one_fault(const MachineSet& machines) const;
+  // Nothing, unless some machine is in doubt.
+  std::optional<StakeCount> count_stakes(Time now) const;
+  // Those that must hear of the stakes, since they may propose to expel a machine that lives.
+  std::vector<MachineId> judges(Time now) const;
+
   MachineSet suspects(Time now) const;
-  Views::Opinion opinion(Time now) const;
+  // `knows_stakes` says whether every list has a holder that is heard.
+  Views::Opinion opinion(bool knows_stakes, Time now) const;
 
  private:
   MachineSet silent_for(Time age, Time now) const;
-  bool is_one_fault(const MachineSet& silent) const;
-  MachineSet dispensable(Time now) const;
+  bool may_have_last_copy(MachineId machine, Time heard_within, Time now) const;
+  bool is_awaited_by_ranks(MachineId machine) const;
+  MachineSet dispensable(Time delay, Time now) const;
   void set_state(MachineId machine, MachineState state);
 
   const Directory& directory_;
@@ -79,7 +95,8 @@ class Roster {
   std::map<Time, Time> sleeps_;          // the length of each recent one, by its end
   std::map<MachineId, Time> witnessed_;  // when each silence began that another saw in full
   std::map<MachineId, Time> evicted_at_;
-  Time repairs_until_ = Time::min();
+  LastCopies last_copies_;
+  Time stirred_at_ = kLongAgo;  // when some machine last returned, or this one woke
   std::optional<Time> majority_since_ = Time::min();
 };
 

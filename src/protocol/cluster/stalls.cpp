@@ -7,10 +7,11 @@ namespace tidelock::protocol::cluster {
 
 // A network may take long to open a new path while its old ones work. No lock is held across a path
 // that has never worked, so it gets as long as a silent machine does.
-Stalls::Stalls(MachineId self, const Detector& detector, Time expel_after)
-    : self_(self),
+Stalls::Stalls(const Directory& directory, MachineId self, const Detector& detector)
+    : directory_(directory),
+      self_(self),
       detector_(detector),
-      longest_silence_(std::max(expel_after, timing::kPairBound)),
+      longest_silence_(std::max(directory.start().expel_after, timing::kPairBound)),
       first_limit_(timing::kStallLimit + longest_silence_ - timing::kPairBound),
       has_connected_(detector.silent().size()) {}
 
@@ -120,28 +121,35 @@ std::map<MachineId, int> Stalls::grades(const MachineSet& absent) const {
   return found;
 }
 
-// The sick machine may be the one that proposes, and the last to hear how the trials went.
-MachineSet Stalls::suspects(const MachineSet& absent, Time now) const {
+MachineSet Stalls::suspects(const MachineSet& absent, Time age, Time now) const {
   std::map<MachineId, int> grade = grades(absent);
   MachineSet found(absent.size());
-  for (const auto& [a, b] : pairs(absent, timing::kStallLimit + timing::kTrialsTake, now)) {
+  for (const auto& [a, b] : pairs(absent, age, now)) {
     if (grade[a] <= grade[b]) found.set(a);
     if (grade[b] <= grade[a]) found.set(b);
   }
   return found;
 }
 
-MachineSet Stalls::culprits(const MachineSet& absent, Time age, Time now) const {
-  // Younger complaints count too, and so do those whose other end has gone for it. None counts
-  // against the end that had the better grade.
-  std::map<MachineId, int> mentions;
+std::vector<Stalls::Pair> Stalls::charges() const {
+  std::vector<Pair> found;
   for (const auto& [pair, complaint] : complaints_) {
     if (complaint.version % 2 == 0) continue;
-    if (complaint.grade(0) <= complaint.grade(1)) ++mentions[pair.first];
-    if (complaint.grade(1) <= complaint.grade(0)) ++mentions[pair.second];
+    if (complaint.grade(0) <= complaint.grade(1)) found.push_back(pair);
+    if (complaint.grade(1) <= complaint.grade(0)) found.emplace_back(pair.second, pair.first);
   }
+  return found;
+}
+
+// Younger complaints count too, and so do those whose other end has gone for it. They count against
+// the host, or one that joins again and again would outlast all whom it cannot reach.
+MachineSet Stalls::culprits(const MachineSet& absent, Time age, Time now) const {
+  std::map<std::string_view, int> mentions;
+  for (const auto& [end, other] : charges()) ++mentions[directory_.machine(end).name];
   std::map<MachineId, int> grade = grades(absent);
-  const auto blame = [&](MachineId each) { return std::tuple(-grade[each], mentions[each], each); };
+  const auto blame = [&](MachineId each) {
+    return std::tuple(-grade[each], mentions[directory_.machine(each).name], each);
+  };
   MachineSet found(absent.size());
   for (const auto& [a, b] : pairs(absent, age, now)) {
     if (found[a] || found[b]) continue;

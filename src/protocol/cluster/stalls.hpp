@@ -13,6 +13,8 @@ namespace tidelock::protocol::cluster {
 
 class Stalls {
  public:
+  using Pair = std::pair<MachineId, MachineId>;  // the complainant first
+
   // The runs of trials that earn each grade. A path that loses many packets passes a few by luck.
   static constexpr std::array<std::uint64_t, 6> kTrialsForGrade{1, 8, 9, 31, 32, 33};
   // Every run ends here.
@@ -24,7 +26,7 @@ class Stalls {
   // has shown that it can be dialled, and gets the next grade.
   static constexpr std::uint64_t kMostTrialsOneWay = kTrialsForGrade[1];
 
-  Stalls(MachineId self, const Detector& detector, Time expel_after);
+  Stalls(const Directory& directory, MachineId self, const Detector& detector);
 
   void grow(std::size_t machines) { has_connected_.resize(machines); }
   void note_connected(MachineId machine) { has_connected_.set(machine); }
@@ -39,18 +41,21 @@ class Stalls {
 
   void apply(const NewsItem& item, Time now);
 
+  // Each standing complaint as the pair of an end and the other, unless that end's grade is better.
+  std::vector<Pair> charges() const;
+
   // The rest leave out pairs with a machine in `absent`, and those stuck for less than `age`.
+  std::vector<Pair> pairs(const MachineSet& absent, Time age, Time now) const;
   // The machines with which this one forms a pair.
   MachineSet partners(const MachineSet& absent, Time age, Time now) const;
   // Both machines of every pair.
   MachineSet involved(const MachineSet& absent, Time now) const;
-  // The same, less those whose trials went better than the other's or may still be under way.
-  MachineSet suspects(const MachineSet& absent, Time now) const;
+  // The same, less those whose trials went better than the other's.
+  MachineSet suspects(const MachineSet& absent, Time age, Time now) const;
   // One machine of every pair, and few in all.
   MachineSet culprits(const MachineSet& absent, Time age, Time now) const;
 
  private:
-  using Pair = std::pair<MachineId, MachineId>;  // the complainant first
   struct Complaint {
     std::uint32_t version = 0;  // odd while it stands
     Time since{};
@@ -65,10 +70,10 @@ class Stalls {
 
   std::uint32_t own_version(MachineId machine) const;
   NewsItem next_version(MachineId machine) const;
-  std::vector<Pair> pairs(const MachineSet& absent, Time age, Time now) const;
   std::map<MachineId, int> grades(const MachineSet& absent) const;
   Time heard_since(MachineId machine, Time trouble_began) const;
 
+  const Directory& directory_;
   const MachineId self_;
   const Detector& detector_;
   const Time longest_silence_;

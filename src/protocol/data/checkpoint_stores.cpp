@@ -95,6 +95,8 @@ struct CheckpointStores::Local final : checkpoint::Host {
   std::atomic<bool> is_drained = false;
   std::atomic<std::size_t> followed = 0;  // the changes after which its lists have come to rest
 
+  cluster::Fellows fellows;  // it changes only under the mutex of all stores too
+
   // From the checkpoint stores of this machine. A turn's own queue would lose their order between
   // threads.
   Mutex mail_mutex;
@@ -172,6 +174,7 @@ void CheckpointStores::bring_up_to_date(Local& held) {
   const std::uint32_t established = established_;
   const std::uint32_t seat_changes = seat_changes_;
   const std::uint32_t written_off_changes = written_off_changes_;
+  const StuckPairs stuck_pairs = stuck_pairs_;
   lock.unlock();
   for (const auto& [machine, state, readiness] : changed)
     held.store.machine_changed(machine, state, readiness);
@@ -179,6 +182,7 @@ void CheckpointStores::bring_up_to_date(Local& held) {
   held.store.set_seat_changes(seat_changes);
   held.store.write_off_seat_changes(written_off_changes);
   held.store.set_established(established);
+  held.store.set_stuck_pairs(stuck_pairs);
   held.store.spread_news();
 }
 
@@ -196,6 +200,11 @@ void CheckpointStores::with_store(Turn& turn, SlotId slot, const Action& action)
     pacer_->note_work(held.caller.value(), context_.clock.now().running - turn.now.running);
   if (!have_been_used_ && held.store.is_in_use()) have_been_used_ = true;
   held.is_drained.store(held.store.is_drained(), std::memory_order_relaxed);
+  if (held.fellows != held.store.fellows()) {
+    turn.stop_writing();
+    const std::lock_guard lock_of_all(mutex_);
+    held.fellows = held.store.fellows();
+  }
   held.followed = held.store.is_moving_lists() ? 0 : held.changes;
   turn.stop_writing();
   held.wants_tick.store(held.store.wants_tick(), std::memory_order_relaxed);
@@ -388,14 +397,6 @@ void CheckpointStores::mark(std::set<MachineId>& marked, MachineId machine, bool
   machine_changed(machine);
 }
 
-void CheckpointStores::set_count(std::uint32_t& count, std::uint32_t value) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (std::exchange(count, value) == value) return;
-  }
-  machine_changed(context_.self);
-}
-
 void CheckpointStores::hide_crashes_ahead_of(std::uint32_t seat_changes) {
   const std::lock_guard lock(mutex_);
   hides_crashes_ |= seat_changes > seat_changes_;
@@ -412,7 +413,7 @@ void CheckpointStores::reveal_crashes() {
 }
 
 void CheckpointStores::write_off_failures(std::uint32_t seat_changes) {
-  set_count(written_off_changes_, seat_changes);
+  set(written_off_changes_, seat_changes);
   for (MachineId machine = 0; machine < context_.directory.machines(); ++machine) {
     if (is_final(context_.state(machine))) mark(written_off_, machine, true);
   }
@@ -436,6 +437,13 @@ void CheckpointStores::when_lists_rest(std::function<void()> action) {
 bool CheckpointStores::are_lists_at_rest() {
   return std::ranges::all_of(
       by_slot_, [&](const Local* held) { return held == nullptr || held->followed == changes_; });
+}
+
+cluster::Fellows CheckpointStores::fellows() {
+  cluster::Fellows all;
+  const std::lock_guard lock(mutex_);
+  for (const auto& held : stores_) all.merge(held->fellows);
+  return all;
 }
 
 void CheckpointStores::check_lists() {
@@ -487,14 +495,12 @@ void CheckpointStores::settle_questions(std::uint64_t through) {
   tick();
 }
 
-bool CheckpointStores::knows_of_repairs(Turn& turn) {
-  bool found = false;
-  for (const Local* held : by_slot_) {
-    if (held == nullptr || found) continue;
-    with_store(turn, held->slot,
-               [&](const CheckpointStore& store) { found = store.knows_of_repairs(); });
+void CheckpointStores::for_each_holding(bool with_lists, const checkpoint::VisitHolding& visit) {
+  for (Local* held : by_slot_) {
+    if (held == nullptr) continue;
+    const std::lock_guard lock(held->mutex);
+    held->store.for_each_holding(with_lists, visit);
   }
-  return found;
 }
 
 void CheckpointStores::describe(Turn& turn, Snapshot& snapshot) {

@@ -58,8 +58,8 @@ class CheckpointStores {
   void ask_cataloguer(const wire::CheckpointName& name, const checkpoint::ImageRequest& request,
                       std::function<void(const checkpoint::ImageReply&)> then);
   void describe(Turn& turn, Snapshot& snapshot);
-  // Whether a list here has a segment with one copy left. It waits for each store.
-  bool knows_of_repairs(Turn& turn);
+  // Of each segment that a list here names, and perhaps of those lists. It waits for each store.
+  void for_each_holding(bool with_lists, const checkpoint::VisitHolding& visit);
   // True once, after some store has saved, restored or held a copy. For the thread that ticks.
   bool take_first_use() { return have_been_used_ && !std::exchange(is_use_told_, true); }
   // So far, to and from other machines.
@@ -70,8 +70,9 @@ class CheckpointStores {
   void machine_changed(MachineId machine);  // after the data path has been told
   void set_draining(MachineId machine, bool draining) { mark(draining_, machine, draining); }
   void set_slow(MachineId machine, bool slow) { mark(slow_, machine, slow); }
-  void set_established(std::uint32_t seats) { set_count(established_, seats); }
-  void set_seat_changes(std::uint32_t count) { set_count(seat_changes_, count); }
+  void set_stuck_pairs(const StuckPairs& pairs) { set(stuck_pairs_, pairs); }
+  void set_established(std::uint32_t seats) { set(established_, seats); }
+  void set_seat_changes(std::uint32_t count) { set(seat_changes_, count); }
   // All that the data path has been told of, and so many changes of seats.
   // This machine has been set aside by that many changes of seats. Until the stores have left their
   // seats, they must not do without any other machine.
@@ -80,6 +81,7 @@ class CheckpointStores {
   void write_off_failures(std::uint32_t seat_changes);
   // Every list here is held by those that the news so far calls for.
   bool are_lists_at_rest();
+  cluster::Fellows fellows();  // of all those lists
   // Calls it now or in a tick, once they are.
   void when_lists_rest(std::function<void()> action);
   void review_names();  // a member of an ensemble is done, and its checkpoints go
@@ -108,7 +110,13 @@ class CheckpointStores {
   checkpoint::MemberSaves* members() const;  // null outside an ensemble
   void check_lists();
   void tick_pool();
-  void set_count(std::uint32_t& count, std::uint32_t value);
+  template <class Fact>
+  void set(Fact& known, const Fact& value) {
+    std::unique_lock lock(mutex_);
+    if (std::exchange(known, value) == value) return;
+    lock.unlock();
+    machine_changed(context_.self);
+  }
   void mark(std::set<MachineId>& marked, MachineId machine, bool is_marked);
   std::byte* mail(Turn& turn, const wire::Header& header);
 
@@ -144,6 +152,7 @@ class CheckpointStores {
   std::set<MachineId> draining_;
   std::set<MachineId> slow_;
   std::set<MachineId> written_off_;
+  StuckPairs stuck_pairs_;
   std::uint32_t established_ = 0;  // seats
   std::uint32_t seat_changes_ = 0;
   std::uint32_t written_off_changes_ = 0;  // of those

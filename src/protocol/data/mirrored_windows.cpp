@@ -200,12 +200,6 @@ bool MirroredWindows::is_drained(Turn& turn) {
   return is_drained;
 }
 
-bool MirroredWindows::knows_of_repairs(Turn& turn) {
-  bool knows = false;
-  parts_->enter(turn, [&] { knows = parts_->mirrors.knows_of_repairs(); });
-  return knows;
-}
-
 void MirroredWindows::for_each_copy(
     Turn& turn, wire::MirrorUse use,
     const std::function<void(const mirror::Placement&, Bytes)>& visit) {

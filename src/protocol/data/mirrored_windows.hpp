@@ -48,7 +48,6 @@ class MirroredWindows {
   void tick(Turn& turn);
   bool is_drained(Turn& turn);
   void describe(Turn& turn, Snapshot& snapshot);
-  bool knows_of_repairs(Turn& turn);
   // The bytes of each window of that use that this machine holds. The host's may have writes that
   // are not yet saved, and the others' may lack the latest that are.
   void for_each_copy(Turn& turn, wire::MirrorUse use,

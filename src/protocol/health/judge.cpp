@@ -166,6 +166,7 @@ std::array<Lag::Loss, 3> losses_of_time(const Evidence& evidence, Thousandths le
 void Judge::end_period(const Evidence& evidence) {
   if (evidence.others.empty()) {  // there is nobody to be slower than
     histories_ = {};
+    if (evidence.lacks_contact) calm_periods_ = 0;  // the cause may be that it has grown worse
     if (++calm_periods_ >= calm_periods_wanted_) slowness_ = {};
     return;
   }

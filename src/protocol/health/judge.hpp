@@ -13,6 +13,7 @@ struct Evidence {
   Time length = kPeriod;
   Vitals own;
   std::vector<Vitals> others;  // of the neighbours that are live and not slow
+  bool lacks_contact = false;  // with some other neighbour
   PathReading paths;
   std::uint32_t kbit = 0;     // what its links carried, in the busier direction
   bool is_crowded = false;    // by short bursts from many machines

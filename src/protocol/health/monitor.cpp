@@ -93,6 +93,7 @@ Slowness Monitor::end_period(const Surroundings& surroundings) {
   judge_.end_period({.length = length,
                      .own = vitals_,
                      .others = paths_.vitals_of(surroundings.trusted),
+                     .lacks_contact = surroundings.lacks_contact,
                      .paths = paths,
                      .kbit = kbit,
                      .is_crowded = surroundings.is_crowded,

@@ -17,6 +17,7 @@ class Monitor {
   struct Surroundings {
     std::vector<MachineId> neighbours;
     std::vector<MachineId> trusted;  // those that are live and not slow
+    bool lacks_contact = false;      // with one of them
     bool knows_all = false;          // the job has no other machines
     std::uint64_t bytes_sent = 0;    // so far, on the links that are open
     std::uint64_t bytes_received = 0;

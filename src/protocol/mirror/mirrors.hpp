@@ -42,8 +42,6 @@ class Mirrors final : Post {
                      const std::function<void(const Placement&, Bytes)>& visit) const;
   // No copy here is needed any more, or none can be moved.
   bool is_drained() const;
-  // Some window has lost a holder, which has yet to be replaced.
-  bool knows_of_repairs() const;
 
  private:
   struct Copy {

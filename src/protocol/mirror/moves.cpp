@@ -210,13 +210,6 @@ std::optional<Choice::Machines> Mirrors::review_as_host(Window& window) {
   return std::nullopt;
 }
 
-bool Mirrors::knows_of_repairs() const {
-  return std::ranges::any_of(windows_, [this](const Window& window) {
-    const auto is_gone = [this](MachineId id) { return is_final(machines_.state(id)); };
-    return window.is_held() && std::ranges::any_of(window.placement.holders, is_gone);
-  });
-}
-
 bool Mirrors::is_drained() const {
   return std::ranges::all_of(in_use_, [this](Id id) {
     const Window& window = windows_[id];
