@@ -50,6 +50,8 @@ Setting the culprit aside reuses all that exists for a silent machine. Three thi
 A stuck end is still expelled only after `--expel-after`, even with teams. Its trials need the time, and [can pick the wrong end](bugs/large_rack.md).
 If it has a last copy, it stays for up to `--hold-limit` more. No limit would let a copy that can never get out hang the job, and a short one would lose what a mended cable saves.
 
+That wait made a race common which had needed a path to heal just at `--expel-after`. The healed machine passed its trials, and most complaints were withdrawn. The last was long overdue, its ends were now equal, and the healthy one went: one seed of 420. Blame that moves so late must now last for 3 s.
+
 ## Figures
 
 These are seconds from a loss of power until the expulsion, in the simulator.

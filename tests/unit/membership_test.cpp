@@ -590,6 +590,22 @@ TEST_F(MembershipTest, OfAStuckPairTheEndThatPassesOnlyAFewTrialsInARowIsExpelle
   EXPECT_EQ(at(0).state(4), MachineState::kLive);
 }
 
+TEST_F(MembershipTest, AnEndThatHealsAtTheLastMomentHasNoOtherExpelledInItsPlace) {
+  start(5, 1, kTolerant, 15s);
+  at(1).stream_connected(4, now_);
+  const Time stalled = now_;
+  run(8s);
+  at(1).stream_stalled(4, stalled, now_);
+  run(100ms);
+  at(4).trial_passed(kBestRuns, now_);
+  run(6500ms);
+  at(1).trial_passed(kBestRuns, now_);
+  run(1500ms);
+  at(1).stream_recovered(4, now_);
+  run(5s);
+  for (const MachineId id : {1, 4}) EXPECT_EQ(at(0).state(id), MachineState::kLive);
+}
+
 TEST_F(MembershipTest, VotersSpareAnEndWhoseTrialsTheProposerHasNotHeardOf) {
   start(5, 1, kTolerant);
   const Time stalled = now_;

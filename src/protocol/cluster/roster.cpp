@@ -25,7 +25,8 @@ Roster::Roster(const Directory& directory, MachineId self, Detector& detector, c
       unreachable_(final_),
       cut_off_(final_),
       resigned_(final_),
-      forsaken_by_(final_) {}
+      forsaken_by_(final_),
+      blamed_(final_) {}
 
 void Roster::set_state(MachineId machine, MachineState state) {
   if (states_[machine] == state) return;
@@ -79,10 +80,19 @@ void Roster::note_cut_off_elsewhere(const MachineSet& machines, Time now) {
   });
 }
 
+// A machine whose paths have healed passes its trials before all its links have recovered. For that
+// moment the blame may fall on the other end of one, which is long overdue.
+void Roster::follow_blame(Time now) {
+  const MachineSet before = std::exchange(blamed_, stuck(0s, now));
+  if (before != blamed_ && (blamed_ - before).intersects(stuck(timing::kPairBound, now)))
+    blame_moved_at_ = now;
+}
+
 // Calls that fail at a cut-off leave votes and puts behind that cannot be recalled. So it is final,
 // and comes only once those that have been silent for --expel-after leave no majority. A machine
 // that was paused has seen less of the silence, and takes the others' word for it.
 void Roster::review(Time now) {
+  follow_blame(now);
   const MachineSet out_of_reach = detector_.silent() | stalls_.partners(final_, 0s, now);
   if (out_of_reach.none() && unreachable_.none() && has_majority()) return;
   if (has_resigned() || !views_.is_quorum(live(), crashed_)) {
@@ -201,7 +211,8 @@ Views::Opinion Roster::opinion(bool knows_stakes, Time now) const {
   lower.resize(states_.size());
   if (!knows_stakes || (lower - opinion.suspects).count() >= kJudges) return opinion;
   for_each_machine(stuck(age, now), [&](MachineId machine) {
-    if (!may_have_last_copy(machine, timing::kHarmless, now)) opinion.overdue.set(machine);
+    opinion.overdue[machine] |= now - blame_moved_at_ >= timing::kNewMajorityWait &&
+                                !may_have_last_copy(machine, timing::kHarmless, now);
   });
   const MachineSet early = dispensable(lower.none() ? 0s : timing::kProbeEvery, now);
   opinion.overdue |= early;

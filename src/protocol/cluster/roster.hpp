@@ -35,8 +35,8 @@ class Roster {
   }
 
   void grow(std::size_t machines) {
-    resize_all(machines, states_, final_, crashed_, unreachable_, cut_off_, resigned_,
-               forsaken_by_);
+    resize_all(machines, states_, final_, crashed_, unreachable_, cut_off_, resigned_, forsaken_by_,
+               blamed_);
   }
   void make_final(MachineId machine, MachineState state);
   void note_resigned(MachineId machine) { resigned_.set(machine); }
@@ -76,6 +76,7 @@ class Roster {
   bool may_have_last_copy(MachineId machine, Time heard_within, Time now) const;
   bool is_awaited_by_ranks(MachineId machine) const;
   MachineSet dispensable(Time delay, Time now) const;
+  void follow_blame(Time now);
   void set_state(MachineId machine, MachineState state);
 
   const Directory& directory_;
@@ -92,6 +93,8 @@ class Roster {
   MachineSet cut_off_;
   MachineSet resigned_;
   MachineSet forsaken_by_;
+  MachineSet blamed_;  // for stuck links
+  Time blame_moved_at_ = kLongAgo;
   std::map<Time, Time> sleeps_;          // the length of each recent one, by its end
   std::map<MachineId, Time> witnessed_;  // when each silence began that another saw in full
   std::map<MachineId, Time> evicted_at_;
