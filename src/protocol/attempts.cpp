@@ -244,26 +244,30 @@ void Machine::note_expelled_ranks(WorldId world) {
   const WorldEntry& entry = directory_.world(world);
   for (Rank rank = entry.first; rank < entry.end; ++rank) {
     if (state(directory_.machine_of(rank)) == MachineState::kExpelled)
-      haunted_until_[AttemptId::of(entry).member] = running() + directory_.start().expel_after;
+      expelled_at_[AttemptId::of(entry).member] = running();
   }
 }
 
-// A rank that runs on may hold what its successor needs, such as a lock on a file. So a team that
-// fails meanwhile starts once more, when that time is over.
+// A rank that runs on may hold what its successor needs, such as a lock on a file. So a failure in
+// that time is put down to the lost machine, and the waits between attempts double.
 bool Machine::awaits_forerunner(LocalWorld& world, const AttemptState& state) {
-  const auto until =
-      haunted_until_.find(AttemptId::of(directory_.world(world.progress.world)).member);
-  if (until == haunted_until_.end() || state.progress.result.cause >= AttemptCause::kKilled)
+  const auto since =
+      expelled_at_.find(AttemptId::of(directory_.world(world.progress.world)).member);
+  if (since == expelled_at_.end() || state.progress.result.cause >= AttemptCause::kSlow)
     return false;
+  const Time age = running() - since->second;
+  const Time limit = directory_.start().expel_after;
   const auto is_lost = [](const LocalRank& rank) { return rank.attached && !rank.finalized; };
   const bool has_failed = state.has_failed || world.progress.exit_code != 0 ||
                           std::ranges::any_of(world.ranks, is_lost);
-  if (has_failed && running() < until->second) return world.attempt.has_met_forerunner = true;
-  if (world.attempt.has_met_forerunner) {
-    note_in_attempt(world, {{.cause = AttemptCause::kStalled,
-                             .reason = "it failed while its old ranks could still run on an "
-                                       "expelled machine"}});
-  }
+  std::optional<Time>& retry_at = world.attempt.retry_at;
+  if (!retry_at && has_failed && age < limit && state.progress.result.cause < AttemptCause::kKilled)
+    retry_at = since->second + std::min<Time>(2 * age + 1s, limit);
+  if (!retry_at) return false;
+  if (running() < *retry_at) return true;
+  note_in_attempt(world, {{.cause = AttemptCause::kMachine,
+                           .reason = "it failed while its old ranks could still run on an "
+                                     "expelled machine"}});
   return false;
 }
 

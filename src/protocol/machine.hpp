@@ -231,8 +231,8 @@ class Machine : Membership::Host,
     std::optional<Time> aborted_at;
     std::optional<Rank> saver;  // that has been asked for a save, after which its team moves
     ensemble::StepRate rate;
-    Time ordered_until{};             // the leader wants it to move
-    bool has_met_forerunner = false;  // it failed while an expelled one could still run
+    Time ordered_until{};          // the leader wants it to move
+    std::optional<Time> retry_at;  // if it failed while an expelled forerunner could still run
     bool is_warned = false;
     bool is_killed = false;
   };
@@ -470,8 +470,8 @@ class Machine : Membership::Host,
   Lead lead_;
   std::set<WorldId> attempts_due_;  // for a look
   std::vector<wire::TeamState> teams_{directory_.start().teams.count};
-  std::map<std::uint32_t, Time> haunted_until_;  // teams whose old ranks may run, though expelled
-  std::set<WorldId> team_worlds_;                // that run, on any machine
+  std::map<std::uint32_t, Time> expelled_at_;  // when each team last lost ranks that may run on
+  std::set<WorldId> team_worlds_;              // that run, on any machine
   Time look_for_moves_at_{};
   ensemble::Balancer balancer_;
   health::CoresUsed cores_used_;

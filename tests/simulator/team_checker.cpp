@@ -79,7 +79,7 @@ void TeamChecker::ended(const Node& node, WorldId world, const protocol::Attempt
   require(
       result.progressed || !its.progresses || its.is_done || result.cause == AttemptCause::kMachine,
       "a team's progress was lost");
-  check_cause(its, result.cause);
+  check_cause(id.member, its, result.cause);
 }
 
 void TeamChecker::check_kills(const Node& node, WorldId world, std::uint32_t kills) {
@@ -93,7 +93,7 @@ void TeamChecker::check_kills(const Node& node, WorldId world, std::uint32_t kil
 }
 
 // No fault of a machine may be charged to the program, which would end the job.
-void TeamChecker::check_cause(const TeamStory& story, AttemptCause cause) {
+void TeamChecker::check_cause(std::uint32_t team, const TeamStory& story, AttemptCause cause) {
   const Ending ending = story.script.ending;
   const AttemptCause fated = ending == Ending::kFinalize ? AttemptCause::kNone
                              : ending == Ending::kKill   ? AttemptCause::kKilled
@@ -108,7 +108,15 @@ void TeamChecker::check_cause(const TeamStory& story, AttemptCause cause) {
   const auto is_lost = [this](Place place) {
     return simulation_.later.is_out(simulation_.nodes[place.machine]);
   };
-  require(cause != AttemptCause::kMachine || std::ranges::any_of(story.places, is_lost),
+  // A failure may be due to a forerunner that runs on.
+  const auto may_have_held_it_up = [&](const auto& each) {
+    const auto& [id, earlier] = each;
+    const Time limit = simulation_.plan.job.expel_after + timing::kBound;
+    return id.member == team && story.started_at - earlier.ended_at < limit &&
+           std::ranges::any_of(earlier.places, is_lost);
+  };
+  require(cause != AttemptCause::kMachine || std::ranges::any_of(story.places, is_lost) ||
+              (fated != AttemptCause::kNone && std::ranges::any_of(stories_, may_have_held_it_up)),
           "a team passes for having lost a machine");
   for (Rank rank = story.first; const Place place : story.places) {
     require(!story.is_done ||

@@ -35,7 +35,7 @@ class TeamChecker {
 
  private:
   void check_restart(const TeamStory& last, const TeamStory& next);
-  void check_cause(const TeamStory& story, protocol::AttemptCause cause);
+  void check_cause(std::uint32_t team, const TeamStory& story, protocol::AttemptCause cause);
 
   Simulation& simulation_;
   std::map<AttemptId, TeamStory> stories_;

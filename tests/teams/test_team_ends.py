@@ -162,14 +162,15 @@ def test_a_lock_that_only_its_host_knows_to_be_lost_starts_the_team_again(teams,
 
 
 @pytest.mark.parametrize(("fault", "status"), [(signal.SIGSTOP, 0), (signal.SIGKILL, 7)])
-def test_a_failure_beside_an_expelled_forerunner_waits_for_its_end(teams, fault, status):
-    teams.start("-n 1 --team-size 1 --machines 4 --spare-machines 3 --expel-after 6")
+def test_a_failure_beside_an_expelled_forerunner_is_tried_again(teams, fault, status):
+    teams.start("-n 1 --team-size 1 --machines 4 --spare-machines 3 --max-restarts 0")
     old = teams.places(0)[0]
     teams.cue("abort 7", 0, 2)
     teams.signal_machine(old, fault)
     if status == 0:
+        teams.cue("abort 7", 0, 3)
         lost = teams.await_event("team_ended", attempt=1)
+        assert teams.await_event("team_started", attempt=4)["time"] - lost["time"] > 2.5
         deliver(signal.SIGCONT, [-old.group])
-        assert teams.await_event("team_started", attempt=3)["time"] - lost["time"] > 5
         teams.cue("finish")
     teams.end(status)
