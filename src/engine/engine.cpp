@@ -22,6 +22,7 @@
 #include "engine/net/streams.hpp"
 #include "engine/workers/crew.hpp"
 #include "protocol/checkpoint/disk.hpp"
+#include "protocol/checkpoint/pacer.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -112,6 +113,7 @@ class Loop final : public Engine, Machine::Host {
   bool may_pass(WorldId id) override { return machine_.may_pass(id); }
   bool any_attempt_has_ranks() override { return machine_.any_attempt_has_ranks(); }
   bool is_moving(WorldId id) const override { return machine_.is_moving(id); }
+  bool has_saved(WorldId id) const override { return machine_.has_saved(id); }
   void stop_teams() override { machine_.stop_teams(); }
   void doubt_attempt(WorldId id, const std::string& why) override {
     machine_.doubt_attempt(id, why);
@@ -159,7 +161,10 @@ class Loop final : public Engine, Machine::Host {
   bool has_ignored_sigterm(Rank rank) override {
     return ports_.find(rank) != nullptr && local(rank).has_ignored_sigterm();
   }
-  void note_saving_to_stop(bool is_saving) override { arena_.page().is_saving_to_stop = is_saving; }
+  void note_saving_to_stop(bool is_saving) override {
+    arena_.page().is_saving_to_stop = is_saving;
+    if (!is_saving) machine_.pacer().call_off_stop();
+  }
   std::size_t ranks_in_sigterm() override { return arena_.page().ranks_in_sigterm; }
   protocol::Snapshot snapshot() override { return machine_.snapshot(); }
   protocol::MachineHealth health(MachineId id) const override { return machine_.health(id); }

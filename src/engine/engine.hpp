@@ -67,11 +67,12 @@ class Engine {
   virtual bool is_job_running() = 0;  // it has not begun to end here
   virtual void abort_job(const protocol::Verdict& verdict) = 0;
   virtual void abort_world(WorldId world, const protocol::Verdict& verdict) = 0;
-  // See protocol::Machine for these eight.
+  // See protocol::Machine for these nine.
   virtual bool may_pass(WorldId world) = 0;
   virtual bool any_attempt_has_ranks() = 0;
   virtual void stop_teams() = 0;
   virtual bool is_moving(WorldId world) const = 0;
+  virtual bool has_saved(WorldId world) const = 0;
   virtual void stop_attempt(WorldId world, protocol::AttemptCause cause,
                             const std::string& why) = 0;
   virtual void doom_attempt(WorldId world, const protocol::AttemptResult& why) = 0;

@@ -5,6 +5,7 @@
 #include <system_error>
 
 #include "protocol/checkpoint/disk.hpp"
+#include "protocol/checkpoint/pacer.hpp"
 #include "protocol/machine.hpp"
 #include "wire/new_ranks.hpp"
 
@@ -200,6 +201,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   mirrors_.rank_changed(turn_, rank, Condition::kFailed);
   run_errands();  // its last notes, which must not announce an end without its cause
   ended.ended = true;
+  stores_.pacer().rank_ended(rank, ended.finalized);
   std::erase_if(followers_, [&](const auto& each) { return each.second == rank; });
   ended.stopped_since.reset();
   ended.paused = false;

@@ -101,7 +101,7 @@ void Machine::datagram(MachineId from, Bytes payload, std::optional<Time> arrive
   payload = monitor_.receive(from, payload, arrived ? *arrived : host_.read_clock());
   Bytes whole = payload;
   const auto stamp = wire::take<std::int64_t>(payload);
-  if (!stamp || take_balancing(from, whole)) return;
+  if (!stamp || take_balancing(from, whole) || take_muster_note(from, whole)) return;
   if (*stamp == wire::Vouch::kMark) {
     const auto vouch = wire::take<wire::Vouch>(whole);
     if (vouch) post([=, this] { follow_vouch(from, *vouch, Standing::Way::kDatagram); });
@@ -193,7 +193,7 @@ void Machine::tick() {
   tell_finalized();
   follow_last_writes();
   judge_queues();
-  if (has_teams()) follow_moves();
+  follow_musters();
   follow_drain();
   lead_.is_due = true;
   if (!is_ensemble()) return;

@@ -11,6 +11,7 @@
 
 #include "base/id_set.hpp"
 #include "protocol/attempt_host.hpp"
+#include "protocol/checkpoint/muster.hpp"
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/data/mirrored_windows.hpp"
@@ -164,7 +165,12 @@ class Machine : Membership::Host,
   // The job is being stopped, so it ends with the attempts that run.
   void stop_teams();
   // Whether the team has been asked to save, so that it can start again elsewhere.
-  bool is_moving(WorldId id) const { return worlds_.at(id).attempt.saver.has_value(); }
+  bool is_moving(WorldId id) const { return worlds_.at(id).attempt.is_to_move; }
+  // Whether all of its ranks, on any machine, have made the last saves that they were asked for.
+  bool has_saved(WorldId id) const {
+    const auto world = worlds_.find(id);
+    return world != worlds_.end() && world->second.muster.tally().is_saved();
+  }
   // The team of this local rank has finished a task, or saved at a higher step.
   void note_progress(Rank rank);
   // See Membership for these five.
@@ -229,9 +235,9 @@ class Machine : Membership::Host,
     Stage stage = Stage::kOver;       // as for any other world
     std::optional<AttemptStep> step;  // that the host is running
     std::optional<Time> aborted_at;
-    std::optional<Rank> saver;  // that has been asked for a save, after which its team moves
     ensemble::StepRate rate;
     Time ordered_until{};          // the leader wants it to move
+    bool is_to_move = false;       // once it has saved
     std::optional<Time> retry_at;  // if it failed while an expelled forerunner could still run
     bool is_warned = false;
     bool is_killed = false;
@@ -254,6 +260,8 @@ class Machine : Membership::Host,
     bool awaits_writes = false;  // of checkpoints, before it has ended here
     bool awaits_queues = false;  // likewise, for them to be judged
     LocalAttempt attempt;
+    checkpoint::Muster muster;
+    bool attends_muster = false;
   };
 
   struct PendingEnd {
@@ -329,10 +337,16 @@ class Machine : Membership::Host,
   void team_ended(WorldId world, const AttemptResult& result);
   void note_waiting_teams(const std::vector<AttemptStart>& starts);
   void foresee_waits();
-  std::optional<Rank> offering_rank(const LocalWorld& world);
+  bool can_move(const LocalWorld& world);
   std::set<WorldId> teams_to_move();
   bool had_better_finish(const LocalAttempt& attempt);
-  void follow_moves();
+  std::set<WorldId> choose_movers();
+  void move_team(WorldId id);
+
+  // musters.cpp
+  void follow_musters();
+  void follow_muster(WorldId id, LocalWorld& world);
+  bool take_muster_note(MachineId from, Bytes datagram);
 
   // balancing.cpp
   ensemble::Load measure_load(const health::CoreReading& cores);
@@ -472,7 +486,7 @@ class Machine : Membership::Host,
   std::vector<wire::TeamState> teams_{directory_.start().teams.count};
   std::map<std::uint32_t, Time> expelled_at_;  // when each team last lost ranks that may run on
   std::set<WorldId> team_worlds_;              // that run, on any machine
-  Time look_for_moves_at_{};
+  Time look_at_musters_at_{};
   ensemble::Balancer balancer_;
   health::CoresUsed cores_used_;
   struct {

@@ -10,7 +10,6 @@ namespace {
 using Stage = wire::TeamState::Stage;
 
 constexpr Time kForeseeEvery = 500ms;
-constexpr Time kLookForMovesEvery = 100ms;
 
 }  // namespace
 
@@ -57,11 +56,11 @@ void Machine::foresee_waits() {
   note_waiting_teams(attempts_->scheduler().next(offers));
 }
 
-std::optional<Rank> Machine::offering_rank(const LocalWorld& world) {
-  const auto found = std::ranges::find_if(world.ranks, [this](const LocalRank& each) {
-    return !each.finalized && stores_.pacer().offers(each.rank);
+// A team that has begun to move may be between two tasks by now.
+bool Machine::can_move(const LocalWorld& world) {
+  return std::ranges::any_of(world.ranks, [&](const LocalRank& each) {
+    return !each.finalized && (world.attempt.is_to_move || stores_.pacer().offers(each.rank));
   });
-  return found == world.ranks.end() ? std::nullopt : std::optional(found->rank);
 }
 
 // Those for whose ranks on draining and slow machines there is room on good ones. Every machine
@@ -76,7 +75,7 @@ std::set<WorldId> Machine::teams_to_move() {
   if (free == 0) return {};
   std::vector<ensemble::Leaver> teams;
   for (const WorldId id : team_worlds_) {
-    if (const auto here = worlds_.find(id); here != worlds_.end() && !offering_rank(here->second))
+    if (const auto here = worlds_.find(id); here != worlds_.end() && !can_move(here->second))
       continue;
     teams.push_back({.world = id});
     for (Rank rank = directory_.world(id).first; rank < directory_.world(id).end; ++rank)
@@ -92,35 +91,35 @@ bool Machine::had_better_finish(const LocalAttempt& attempt) {
                                    stores_.pacer().offered_bytes().value_or(0));
 }
 
-// A move is a kill right after a save.
-void Machine::follow_moves() {
-  if (running() < look_for_moves_at_) return;
-  look_for_moves_at_ = running() + kLookForMovesEvery;
-  const Health own = health(self_).summary();
+// A move is a kill right after the last saves. Returns the teams that may be killed now.
+std::set<WorldId> Machine::choose_movers() {
   const bool any_offers =
-      own != Health::kGood && std::ranges::any_of(worlds_, [this](const auto& each) {
-        return offering_rank(each.second).has_value();
-      });
-  const std::set<WorldId> movers = any_offers ? teams_to_move() : std::set<WorldId>{};
+      health(self_).summary() != Health::kGood &&
+      std::ranges::any_of(worlds_, [this](const auto& each) { return can_move(each.second); });
+  const std::set<WorldId> leavers = any_offers ? teams_to_move() : std::set<WorldId>{};
   // A save that is done while other teams start is still good a moment later.
   const bool is_settling =
       std::ranges::count(teams_, Stage::kStarting, &wire::TeamState::stage) > 0 || has_errands();
+  std::set<WorldId> movers;
   for (auto& [id, world] : worlds_) {
     LocalAttempt& attempt = world.attempt;
-    const bool is_to_move =
-        (movers.contains(id) || running() < attempt.ordered_until) && !had_better_finish(attempt);
-    if (!is_to_move || attempt.is_killed || attempt.is_warned || !offering_rank(world)) {
-      if (!is_settling) attempt.saver.reset();
-    } else if (!attempt.saver) {
-      attempt.saver = offering_rank(world);
-      stores_.pacer().ask_to_save(*attempt.saver);
-    } else if (!stores_.pacer().owes_save(*attempt.saver) && !local(*attempt.saver).ended) {
-      const bool drains = own == Health::kDraining;
-      const char* why = drains ? "draining" : movers.contains(id) ? "slow" : "crowded";
-      doom_attempt(id, {.cause = drains ? AttemptCause::kDrained : AttemptCause::kSlow,
-                        .reason = formatted("{} is {}", directory_.machine(self_).name, why)});
-    }
+    const bool is_to_move = (leavers.contains(id) || running() < attempt.ordered_until) &&
+                            !had_better_finish(attempt) && !attempt.is_killed &&
+                            !attempt.is_warned && can_move(world);
+    attempt.is_to_move = is_to_move || (attempt.is_to_move && is_settling);
+    if (is_to_move) movers.insert(id);
   }
+  return movers;
+}
+
+void Machine::move_team(WorldId id) {
+  const Health own = health(self_).summary();
+  const char* why = own == Health::kDraining ? "draining"
+                    : own == Health::kGood   ? "crowded"
+                                             : "slow";
+  doom_attempt(id,
+               {.cause = own == Health::kDraining ? AttemptCause::kDrained : AttemptCause::kSlow,
+                .reason = formatted("{} is {}", directory_.machine(self_).name, why)});
 }
 
 void Machine::note_progress(Rank rank) {

@@ -36,8 +36,15 @@ enum class CheckpointTask : std::uint64_t {
   // The rest are for the machine's Pacer, and no store hears of them.
   kEnlist,  // the rank makes State or Queue calls, and has nothing to save now. It gets no result
   kAdvise,
+  kAskCourse,
+  kAskCourseBetweenTasks,
   kReserve,
 };
+
+// Its result is all there is to it, and it needs no end.
+constexpr bool is_question(CheckpointTask task) {
+  return task >= CheckpointTask::kAdvise && task <= CheckpointTask::kAskCourseBetweenTasks;
+}
 
 enum class CheckpointOutcome : std::uint32_t {
   kNone,
@@ -57,6 +64,13 @@ enum class CheckpointOutcome : std::uint32_t {
   kReplaced,   // the edition that was to be read
   kClaimed,    // by another team
   kDiscarded,  // a save for a task whose queue has been dropped
+};
+
+// What a rank is to do, since its world may be about to move or stop.
+enum class Course : std::uint64_t {
+  kStandStill,  // it has saved, and no other needs it to get to a save
+  kGoOn,        // until that is so
+  kStay,
 };
 
 // Scattered memory of a rank, which stands in for a window.
@@ -92,9 +106,10 @@ inline constexpr std::uint64_t kUnopenedQueue = 1;
 
 // By what right a call changes a name.
 struct CheckpointClaim {
-  std::uint32_t team = kNoTeam;  // these four are for kClaim
+  std::uint32_t team = kNoTeam;  // these five are for kClaim
   std::uint32_t is_offer = 0;
   std::uint64_t ended_team = kNoTeam;  // whose claim no longer counts
+  std::uint64_t task = 0;              // a hash of the task for which it has restored the name
   std::uint64_t seen = 0;              // the edition that the team has restored or read
   // The rest are for a task's name. A queue has its window's number, which rises with each new one.
   std::uint64_t held_from = 0;          // a save is by the task's holder, in this queue
@@ -160,7 +175,8 @@ struct CheckpointResult {
   CheckpointOutcome outcome{};
   std::uint32_t has_written = 0;  // to this member's window
   CheckpointFacts facts;
-  std::int64_t interval_ns = 0;  // for kAdvise: between saves, or negative if one is wanted now
+  std::int64_t interval_ns = 0;   // for kAdvise: between saves, or negative if one is wanted now
+  Course course = Course::kStay;  // for that, and for kAskCourse
 };
 
 }  // namespace tidelock::wire

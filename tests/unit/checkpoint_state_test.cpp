@@ -188,7 +188,7 @@ TEST(CheckpointPacer, SavesNearATasksEndOnlyWhatIsWorthIt) {
   EXPECT_EQ(seconds(100s), 91);
   EXPECT_EQ(seconds(20s), 207);
   EXPECT_EQ(seconds(0s), 600);
-  pacer.ask_to_save(0);
+  pacer.ask_all(false);
   EXPECT_FALSE(pacer.advise(0, {.useful_ns = 0}, 540s));
 }
 
@@ -265,16 +265,19 @@ TEST(CheckpointPacer, GivesTheNextTurnToTheGroupThatHasWaitedLongest) {
   EXPECT_TRUE(saves(0, 9s));  // the other has stopped asking
 }
 
+bool owes_save(Pacer& pacer) { return !pacer.debts().empty(); }
+
 TEST(CheckpointPacer, IsAnsweredOnlyByASaveThatBeganAfterItAsked) {
   Pacer pacer(60s, 0s, [](std::size_t) { return true; });
+  pacer.advise(0, {}, 0s);
   pacer.save_began(0);
   pacer.ask_to_save(0);
   for (const bool is_done : {true, false, true}) {
-    EXPECT_TRUE(pacer.owes_save(0) && !pacer.advise(0, {}, 0s));
+    EXPECT_TRUE(owes_save(pacer) && !pacer.advise(0, {}, 0s));
     pacer.save_ended(0, is_done);
     pacer.save_began(0);
   }
-  EXPECT_FALSE(pacer.owes_save(0));
+  EXPECT_FALSE(owes_save(pacer));
   EXPECT_EQ(pacer.advise(0, {}, 0s), 60s);
 }
 
@@ -288,7 +291,7 @@ TEST(CheckpointPacer, WaitsForEachNameAsLongAsItsOwnPaceSuggests) {
   pacer.save_ended(0, true, often);
   for (Time now = 11s; now < 40s; now += 1s) {
     EXPECT_EQ(pacer.advise(0, {}, now, often), 60s);
-    EXPECT_EQ(pacer.owes_save(0), now <= 33s);
+    EXPECT_EQ(owes_save(pacer), now <= 33s);
   }
   EXPECT_FALSE(pacer.advise(0, {}, 40s, Name::of("seldom")));
   EXPECT_EQ(pacer.debts().size(), 1);
@@ -304,15 +307,47 @@ TEST(CheckpointPacer, WaitsForANameThatHasMetOnlyOnce) {
   EXPECT_EQ(pacer.debts().size(), 2);
 }
 
-TEST(CheckpointPacer, SuchANameDoesNotKeepARankFromLeaving) {
+TEST(CheckpointPacer, SuchANameKeepsARankFromLeavingOnlyForAWhile) {
   Pacer pacer(60s, 0s, [](std::size_t) { return true; });
+  const Name often = Name::of("often");
   pacer.advise(0, {}, 0s, Name::of("spin-up"));
-  for (Time now = 1s; now < 40s; now += 1s) pacer.advise(0, {}, now, Name::of("often"));
+  for (Time now = 1s; now < 40s; now += 1s) pacer.advise(0, {}, now, often);
   pacer.ask_to_save(0);
-  ASSERT_FALSE(pacer.advise(0, {}, 40s, Name::of("often")));
-  pacer.save_began(0, Name::of("often"));
-  pacer.save_ended(0, true, Name::of("often"));
-  EXPECT_FALSE(pacer.owes_save(0));
+  std::vector<Time> saves;
+  for (Time now = 40s; now <= 56s; now += 1s) {
+    EXPECT_TRUE(owes_save(pacer));
+    if (pacer.advise(0, {}, now, often)) continue;
+    pacer.save_began(0, often);
+    pacer.save_ended(0, true, often, now);
+    saves.push_back(now);
+  }
+  EXPECT_EQ(saves, (std::vector<Time>{40s, 56s}));
+  EXPECT_FALSE(owes_save(pacer));
+}
+
+TEST(CheckpointPacer, IsAnsweredByASaveForWhichTheRankWasAlreadyWaiting) {
+  Pacer pacer(60s, 0s, [](std::size_t) { return true; });
+  pacer.advise(0, {}, 0s);
+  pacer.save_began(0, {}, true);
+  pacer.ask_all(true);
+  pacer.save_ended(0, true, {}, 9s, 8s);
+  EXPECT_FALSE(owes_save(pacer));
+  EXPECT_EQ(pacer.course(0, 9s), wire::Course::kStandStill);
+  EXPECT_EQ(pacer.time_to_save(), 8s);
+  pacer.call_off_stop();
+  EXPECT_EQ(pacer.course(0, 9s), wire::Course::kStay);
+}
+
+TEST(CheckpointPacer, KeepsTheDebtOfARankThatDies) {
+  Pacer pacer(60s, 0s, [](std::size_t) { return true; });
+  pacer.advise(0, {}, 0s, Name::of("dies"));
+  pacer.advise(1, {}, 0s, Name::of("finishes"));
+  pacer.ask_all(true);
+  pacer.rank_ended(0, false);
+  pacer.rank_ended(1, true);
+  pacer.ask_all(false);
+  ASSERT_EQ(pacer.debts().size(), 1);
+  EXPECT_TRUE(pacer.debts()[0].has_died && pacer.debts()[0].name == Name::of("dies"));
 }
 
 TEST(CheckpointPacer, TheEndOfATaskEndsOnlyItsOwnName) {

@@ -280,7 +280,7 @@ Json Accountant::describe_cores() const {
           {"stolen", rounded_seconds(sum.stolen)}};
 }
 
-// Of the crew that has most to lose, and of the checkpoints whose lists this machine keeps.
+// Of the crew that has most to lose, and of the checkpoints and windows that this machine keeps.
 Json Accountant::describe_unsaved(Time now) const {
   Json worst;
   for (const auto& [id, world] : worlds_) {
@@ -289,12 +289,20 @@ Json Accountant::describe_unsaved(Time now) const {
     if (worst.is_null() || unsaved.at("seconds") > worst.at("seconds")) worst = std::move(unsaved);
   }
   Json checkpoints = Json::array();
+  Json mirrors = Json::array();
   if (!plan_.checkpoint_dir.empty() || plan_.is_ensemble()) {
-    for (const protocol::CheckpointSnapshot& each : engine_->snapshot().checkpoints) {
+    const protocol::Snapshot snapshot = engine_->snapshot();
+    for (const protocol::MirrorSnapshot& each : snapshot.mirrors) {
+      if (!each.is_unwritten || mirrors.size() >= kMostCheckpoints) continue;
+      mirrors.push_back({{"name", each.name},
+                         {"is_queue", each.is_queue},
+                         {"unwritten_seconds", rounded_seconds(each.unwritten_for)}});
+    }
+    for (const protocol::CheckpointSnapshot& each : snapshot.checkpoints) {
       if (checkpoints.size() < kMostCheckpoints) checkpoints.push_back(describe_checkpoint(each));
     }
   }
-  return {{"unsaved", worst}, {"checkpoints", checkpoints}};
+  return {{"unsaved", worst}, {"checkpoints", checkpoints}, {"mirrored_windows", mirrors}};
 }
 
 // All figures are totals, so a record that is lost costs only detail.

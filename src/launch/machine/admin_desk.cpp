@@ -52,6 +52,7 @@ Json describe(const protocol::MirrorSnapshot& window) {
   entry.update({{"name", window.name},
                 {"is_queue", window.is_queue},
                 {"bytes", window.bytes},
+                {"unwritten_seconds", to_seconds(window.unwritten_for)},
                 {"machines", window.machines}});
   if (window.is_queue)
     entry.update({{"tasks", window.tasks}, {"done", window.done}, {"begun", window.begun}});
@@ -276,8 +277,10 @@ Json AdminDesk::save(const Json& request) {
   if (request.at("begin")) engine_.pacer().ask_all(false);
   Json owed = Json::array();
   for (const auto& debt : saves_owed(engine_)) {
-    owed.push_back(
-        {{"name", debt.name.text()}, {"has_met", debt.has_met}, {"is_saving", debt.is_saving}});
+    owed.push_back({{"name", debt.name.text()},
+                    {"has_met", debt.has_met},
+                    {"is_saving", debt.is_saving},
+                    {"has_died", debt.has_died}});
   }
   return {{"owed", owed}};
 }

@@ -372,18 +372,16 @@ void Attempts::warn_attempt(WorldId world, AttemptCause cause) {
     if (engine_->directory().world_of(rank) != world) continue;
     attempt.savers.push_back(rank);
     ranks_.spare(rank);
-    if (pacer.offers(rank)) pacer.ask_to_save(rank);
   }
 }
 
 // Ranks that have finalized may yet finish the member.
 bool Attempts::has_saved(WorldId world, const Attempt& attempt) const {
-  if (attempt.savers.empty() || attempt.step) return false;
+  if (attempt.savers.empty() || attempt.step || !engine_->has_saved(world)) return false;
   bool any_runs = false;
   for (const RankProcesses::View& view : ranks_.views()) {
     if (engine_->directory().world_of(view.rank) != world || engine_->rank_finalized(view.rank))
       continue;
-    if (engine_->pacer().owes_save(view.rank)) return false;
     any_runs = true;
   }
   return any_runs;

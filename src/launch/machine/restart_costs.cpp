@@ -47,21 +47,28 @@ void Standing::update(const wire::TimeAccount& account, Time now) {
   if (!restored && (restored = read_mark(account.restored, now))) restored_name = its_name;
   if (!is_news) return;
   const Time before = saved ? saved->noted_at : since;
+  const Time began = since;
   saved = mark;
   if (mark->step < 0) since = mark->taken_at;
   const std::string last = std::exchange(name, its_name);
   // A task may have begun and saved between two looks, and then after the last save that was seen.
   if (name != last && name.find('/') != name.npos) since = std::max(since, before);
+  if (name == last || last.empty() || last.ends_with('/')) return;
+  last_task = last;
+  last_task_took = since - began;
 }
 
 Json Standing::describe_unsaved(Time now) const {
   const double since_start = rounded_seconds(now - since);
   if (!saved) return {{"seconds", since_start}, {"since_start", since_start}};
-  return {{"seconds", rounded_seconds(now - saved->taken_at)},
-          {"since_start", since_start},
-          {"step", saved->step},
-          {"steps", steps_between(saved->step, step)},
-          {"name", name}};
+  Json unsaved{{"seconds", rounded_seconds(now - saved->taken_at)},
+               {"since_start", since_start},
+               {"step", saved->step},
+               {"steps", steps_between(saved->step, step)},
+               {"name", name}};
+  if (last_task_took > 0s)
+    unsaved["last_task"] = {{"name", last_task}, {"seconds", rounded_seconds(last_task_took)}};
+  return unsaved;
 }
 
 void RestartCosts::started(const Directory& directory, WorldId world, Json whose, Time now) {

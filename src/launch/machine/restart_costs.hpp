@@ -25,13 +25,16 @@ struct Standing {
   Time stepped_at{};     // about when the last step was made
   Time recovering_at{};  // when one was last seen in a restore, or another call that recovers
   std::string name;
+  std::string last_task;  // the name before that, and for how long they worked under it
+  Time last_task_took{};
   std::optional<Mark> saved;
   std::optional<Mark> restored;
   std::string restored_name;  // or that of a task soon after
 
   void update(const wire::TimeAccount& account, Time now);
   // The work that only the ranks have, in `seconds`, and all their work `since_start`. If they make
-  // saves, also the last one's `name` and `step`, and the `steps` since.
+  // saves, also the last one's `name` and `step`, and the `steps` since. After a task, also
+  // `last_task`.
   Json describe_unsaved(Time now) const;
 };
 

@@ -42,7 +42,8 @@ std::optional<Event> parse(std::string_view text) try {
               .link = record.value("link", LinkUse{}),
               .crews = record.value("crews", std::vector<Crew>{}),
               .unsaved = record.value("unsaved", Json()),
-              .checkpoints = record.value("checkpoints", Json())};
+              .checkpoints = record.value("checkpoints", Json()),
+              .mirrors = record.value("mirrored_windows", Json())};
   if (record.contains("team")) event.team = record["team"].get<std::uint32_t>();
   if (record.contains("step")) event.step = record["step"].get<std::int64_t>();
   if (record.contains("steps_lost")) event.steps_lost = record["steps_lost"].get<std::uint64_t>();

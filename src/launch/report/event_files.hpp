@@ -46,6 +46,7 @@ struct Event {
   std::vector<Crew> crews;
   Json unsaved;
   Json checkpoints;
+  Json mirrors;
 };
 
 struct EventList {

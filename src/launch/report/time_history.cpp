@@ -73,18 +73,20 @@ Json TimeHistory::loss_cost(std::size_t job, double start, double now) const try
       since = std::max(since, machine.samples.end()[-3].time);
   }
   Json checkpoints = Json::array();
+  Json mirrors = Json::array();
   std::vector<const Json*> unsaved;
   for (const auto& [key, machine] : machines) {
     if (machine.job != job || machine.last.time < since) continue;
     for (const Json& each : machine.last.checkpoints) checkpoints.push_back(each);
+    for (const Json& each : machine.last.mirrors) mirrors.push_back(each);
     if (!machine.last.unsaved.is_null()) unsaved.push_back(&machine.last.unsaved);
   }
-  LossCost cost(checkpoints, now - start);
+  LossCost cost(checkpoints, mirrors, now - start);
   for (const Json* each : unsaved) cost.add(each->value("group", ""), *each);
   describe_loss_cost(cost.describe());  // a damaged record fails here, and not in print
   return cost.describe();
 } catch (const Json::exception&) {
-  return LossCost(Json::array(), 0).describe();
+  return LossCost(Json::array(), Json::array(), 0).describe();
 }
 
 }  // namespace tidelock::launch

@@ -1,6 +1,7 @@
 #include "launch/tool/loss_cost.hpp"
 
 #include "base/format.hpp"
+#include "launch/watch/printable.hpp"
 #include "launch/watch/time_spent.hpp"
 #include "launch/watch/words.hpp"
 
@@ -21,16 +22,39 @@ std::string describe_cost(const Json& cost) {
 
 }  // namespace
 
-LossCost::LossCost(const Json& checkpoints, double job_seconds) : job_seconds_(job_seconds) {
+LossCost::LossCost(const Json& checkpoints, const Json& mirrors, double job_seconds)
+    : job_seconds_(job_seconds) {
   for (const Json& each : checkpoints) {
     saves_[each.at("name")] = {each.at("copies"), each.value("disk_step", std::int64_t{-1}),
                                each.value("disk_seconds", 0.0)};
   }
+  for (const Json& each : mirrors) {
+    const double seconds = each.value("unwritten_seconds", 0.0);
+    if (seconds == 0) continue;
+    const bool is_queue = each.at("is_queue");
+    if (is_queue) results_unwritten_for_ = std::max(results_unwritten_for_, seconds);
+    keep_worse(on_disk_, {{"seconds", seconds}, {"steps", Json()}, {"saved", false}},
+               formatted("{} \"{}\"", is_queue ? "queue" : "window", printable(each.at("name"))));
+  }
+}
+
+LossCost::Save LossCost::save_of(const std::string& name) const {
+  const auto found = saves_.find(name);
+  return found != saves_.end() ? found->second : Save{};
+}
+
+// A task's checkpoint stays until its result is on disk. The first whose result is not may have
+// taken as long as the last.
+double LossCost::seconds_of_finished_tasks(const Json& unsaved) const {
+  const double since_start = unsaved.at("since_start");
+  if (!unsaved.contains("last_task") || since_start > results_unwritten_for_) return 0;
+  const Save save = save_of(unsaved["last_task"].at("name"));
+  const double whole = results_unwritten_for_ + unsaved["last_task"].at("seconds").get<double>();
+  return std::min(save.disk_step >= 0 ? save.disk_seconds : whole, job_seconds_);
 }
 
 void LossCost::add(const std::string& group, const Json& unsaved) {
-  const auto found = saves_.find(unsaved.value("name", ""));
-  const Save save = found != saves_.end() ? found->second : Save{};
+  const Save save = save_of(unsaved.value("name", ""));
   const double seconds = unsaved.at("seconds");
   const std::int64_t step = unsaved.value("step", std::int64_t{-1});
   const std::uint64_t steps = unsaved.value("steps", std::uint64_t{0});
@@ -44,6 +68,8 @@ void LossCost::add(const std::string& group, const Json& unsaved) {
   if (!unsaved.value("has_folder", true))
     of_job["seconds"] = std::max<double>(job_seconds_, disk["seconds"]);
   keep_worse(on_disk_, of_job, group);
+  if (const double finished = seconds_of_finished_tasks(unsaved); finished > 0)
+    keep_worse(on_disk_, {{"seconds", finished}, {"steps", Json()}, {"saved", false}}, group);
   const bool is_in_memory = step >= 0 && save.copies > 0;
   keep_worse(in_memory_,
              is_in_memory ? Json{{"seconds", seconds}, {"steps", steps}, {"saved", true}} : disk,

@@ -9,8 +9,8 @@ namespace tidelock::launch {
 
 class LossCost {
  public:
-  // Takes the "checkpoints" of a status, and the job's age.
-  LossCost(const Json& checkpoints, double job_seconds);
+  // Takes the "checkpoints" and "mirrored_windows" of a status, and the job's age.
+  LossCost(const Json& checkpoints, const Json& mirrors, double job_seconds);
 
   // Takes what Standing::describe_unsaved() gave for some ranks.
   void add(const std::string& group, const Json& unsaved);
@@ -24,7 +24,11 @@ class LossCost {
     double disk_seconds = 0;
   };
 
+  Save save_of(const std::string& name) const;
+  double seconds_of_finished_tasks(const Json& unsaved) const;
+
   double job_seconds_;
+  double results_unwritten_for_ = 0;
   std::map<std::string, Save> saves_;
   Json in_memory_;
   Json on_disk_;

@@ -154,7 +154,7 @@ void add_time(Json& status, const std::vector<Json>& books) {
   std::map<std::string, std::string> slow;
   std::map<std::string, LinkUse> links;
   std::map<std::string, double> paces;
-  LossCost cost(status.at("checkpoints"), status.at("seconds"));
+  LossCost cost(status.at("checkpoints"), status.at("mirrored_windows"), status.at("seconds"));
   Spent recent;
   Spent spent;
   double steps = 0;

@@ -18,7 +18,7 @@ namespace {
 struct Open {
   Name name;
   Task task{};
-  Time began{};
+  std::optional<Time> goes_on_since;  // the program, beside a save
   wire::CheckpointResult result;
 };
 
@@ -33,7 +33,8 @@ void take_result(const wire::Record& record) {
   call.result = result;
   const bool is_done = result.outcome == Outcome::kDone;
   if (call.task == Task::kSave && is_done)
-    port::note_saved(call.name.text(), result.step, read_clock() - call.began);
+    port::note_saved(call.name.text(), result.step,
+                     call.goes_on_since ? read_clock() - *call.goes_on_since : 0s);
   if ((call.task == Task::kRestore || call.task == Task::kRead) && is_done)
     note_seen(call.name, result.facts.edition);
   if (call.task == Task::kRestore && (is_done || result.outcome == Outcome::kMissing))
@@ -101,7 +102,8 @@ void check(Outcome outcome, const Name& name) {
 
 CheckpointCall::CheckpointCall(const wire::CheckpointCall& call) : id_(call.call) {
   port::listeners.checkpoints = take_result;
-  calls[id_] = {call.name, call.task, read_clock()};
+  calls[id_] = {call.name, call.task,
+                call.in_background != 0 ? read_clock() : std::optional<Time>()};
   const bool is_joint = call.task == Task::kSave || call.task == Task::kRestore;
   port::tell_engine(is_joint ? call : for_known_owner(call));  // or else its ranks have agreed
 }
@@ -110,7 +112,7 @@ CheckpointCall::~CheckpointCall() { end(); }
 
 void CheckpointCall::end() {
   const auto ended = calls.extract(id_);
-  if (!ended || ended.mapped().task == Task::kAdvise) return;
+  if (!ended || wire::is_question(ended.mapped().task)) return;
   const bool has_window = ended.mapped().result.outcome == Outcome::kNone;
   port::tell_engine(wire::CheckpointEnd{id_, has_window, ended.mapped().task == Task::kReserve});
   if (has_window) port::await_done();

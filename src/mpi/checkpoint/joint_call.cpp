@@ -36,7 +36,6 @@ struct Wish {
   bool sound = true;
   bool is_window = false;  // the name's
   bool is_of_all_members = false;
-  bool is_needless = false;
   TaskRight right;
   std::uint64_t after = 0;  // as in wire::CheckpointClaim
 };
@@ -46,7 +45,6 @@ Wish combine(const Wish& lower, const Wish& higher) {
   both.sound &= higher.sound;
   both.is_window |= higher.is_window;
   both.is_of_all_members |= higher.is_of_all_members;
-  both.is_needless &= higher.is_needless;
   both.right = {lower.right.is_stale || higher.right.is_stale,
                 std::max(lower.right.queue, higher.right.queue)};
   both.after = std::max(lower.after, higher.after);
@@ -95,7 +93,6 @@ void JointCall::run(const char* name) {
     if (is_save) port::flush_output();
     if (!wish.is_of_all_members) note_use(request.name);
     prepare();
-    wish.is_needless = is_needless;
     await_results_of_saves(request.name);
     wish.right = right_to_name(request.name.text(), is_save, comm_.rank() == 0);
     if (is_save)
@@ -113,7 +110,6 @@ void JointCall::run(const char* name) {
   if (!error && wish.sound && !(wish.right.is_stale && is_save)) {
     if (is_save) note_saver(request.name, comm_.everyone);
     if (wish.is_of_all_members) request = for_task(request);
-    is_needless = wish.is_needless;
     request.call = wish.call;
     request.member = comm_.rank();
     request.members = comm_.size();

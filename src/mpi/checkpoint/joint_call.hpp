@@ -39,8 +39,6 @@ class JointCall {
   virtual void prepare() = 0;
   // Once all have entered the call. It calls join().
   virtual void take_part() = 0;
-  // If prepare() has set this at every rank, it holds for take_part().
-  bool is_needless = false;
   // Sets `call` and `result`.
   void join();
   // Throws unless the result is kDone, or is yet to come.

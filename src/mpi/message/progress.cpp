@@ -107,6 +107,8 @@ class Dispatcher final : public port::Listener {
         return on_spares_frame(source, payload);
       case FrameKind::kNewRanks:
         return on_new_ranks_frame(source, payload);
+      case FrameKind::kOffers:
+        return on_offers_frame(source, payload);
       case FrameKind::kInquiry:
         return inquiries::on_inquiry(source);
       case FrameKind::kFinalizing:

@@ -23,6 +23,7 @@ inline std::uint64_t news_count = 0;
 inline void (*on_context_end)(ContextId context) = nullptr;  // for the spares
 inline void (*on_spares_frame)(Rank source, Bytes frame) = nullptr;
 inline void (*on_new_ranks_frame)(Rank source, Bytes frame) = nullptr;
+inline void (*on_offers_frame)(Rank source, Bytes frame) = nullptr;
 
 namespace detail {
 inline bool has_communicated = false;

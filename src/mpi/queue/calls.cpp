@@ -13,6 +13,8 @@
 #include "mpi/port/teams.hpp"
 #include "mpi/port/waiting.hpp"
 #include "mpi/queue/queue.hpp"
+#include "mpi/state/offers.hpp"
+#include "mpi/state/standstill.hpp"
 #include "mpi/state/stopping.hpp"
 #include "wire/checkpoint.hpp"
 
@@ -135,6 +137,7 @@ void take_for(Comm& comm, Queue& queue, const Wish& wish, const Layout& layout, 
     back_off(round, first_seats() / comm.size());
     waiting.note([] { return port::Awaited{port::Activity::kRequest}; });
     check_whole(comm);
+    state::stand_still_between_tasks(false);
     if (!queue.use(bytes, look)) return;
   }
   outcome.task = *task;
@@ -146,7 +149,7 @@ Task take(Comm& comm, const char* name, const Layout& layout) {
     const Wish wish = meet(comm, [&](Wish& own) {
       queue = &Queue::named(name);
       check_sizes(layout);
-      queue->settle_saves(true);
+      queue->settle_saves(*comm.group, true);
       own = {.name = wire::CheckpointName::of(name),
              .numbers = {layout.tasks, layout.result_bytes}};
       own.any_seated = queue->is_seated;
@@ -175,7 +178,7 @@ void done(Comm& comm, const char* name, Task task, const void* result) {
     own.all_hold = queue.held == task;
     own.any_checkpoint = !own.all_hold || queue.has_checkpoint;
     if (own.all_hold || (queue.loop && queue.has_given_up(task))) own.held_from = queue.held_from;
-    if (own.all_hold) queue.settle_saves(false);
+    if (own.all_hold) queue.settle_saves(*comm.group, false);
   });
   if (task == Client::kLast && wish.all_hold) return;
   Queue& queue = Queue::named(name);
@@ -190,7 +193,7 @@ void done(Comm& comm, const char* name, Task task, const void* result) {
       port::note_progress();
   };
   act_for_all(comm, [&](Outcome& /*outcome*/) { queue.use_existing(record); }).check();
-  queue.note_done(task, wish.all_hold);
+  queue.note_done(task, *comm.group, wish.all_hold);
 }
 
 }  // namespace
@@ -204,7 +207,7 @@ using mpi::queue::Queue;
 void Queue_take(MPI_Comm comm, const char* name, MPI_Count tasks, int result_bytes,
                 MPI_Count* task) {
   *task = MPIX_TASK_NONE;  // so that a loop that ignores errors ends
-  mpi::state::stand_by_if_stopping();
+  mpi::state::await_leave_to_take();
   *task = mpi::queue::take(mpi::intracomm_of(comm), name, {tasks, result_bytes});
 }
 

@@ -75,11 +75,13 @@ void Queue::use_existing(const std::function<void(Client&)>& call) {
   while (!use({}, call)) continue;
 }
 
-void Queue::settle_saves(bool are_wanted) const {
-  if (held < 0) return;
-  const std::string name = checkpoint_name(name_, *held);
-  are_wanted ? state::settle_saves(name) : state::abandon_saves(name);
-  checkpoint::await_results_of_saves(wire::CheckpointName::of(name));
+void Queue::settle_saves(const Group& with, bool are_wanted) const {
+  if (held >= 0) state::settle_saves(checkpoint_name(name_, *held), with, are_wanted);
+}
+
+void Queue::end_task(const Group& with) {
+  if (held >= 0) state::end_task(checkpoint_name(name_, *held), with);
+  held.reset();
 }
 
 bool Queue::is_gone(Rank number) const {
@@ -98,6 +100,7 @@ void Queue::note_taken(const Taken& taken, GroupPtr by) {
   if (has_ended) return;
   if (std::exchange(held_from, taken.queue) != taken.queue) given_up_.clear();
   held = taken.task;
+  if (held >= 0) checkpoint::note_task(checkpoint_name(name_, *held));
   given_up_.erase(taken.task);
   has_checkpoint = taken.has_taken_over;
 }
@@ -109,13 +112,13 @@ void Queue::note_missed_take(GroupPtr by) {
 
 void Queue::let_go(GroupPtr next_taker) {
   if (held >= 0) given_up_.insert(*held);
-  held.reset();
+  end_task(*next_taker);
   has_checkpoint = false;
   taker = std::move(next_taker);
 }
 
-void Queue::note_done(Task task, bool is_unseated) {
-  if (held == task) held.reset(), port::note_between_tasks(name_);
+void Queue::note_done(Task task, const Group& by, bool is_unseated) {
+  if (held == task) end_task(by), port::note_between_tasks(name_);
   if (is_unseated) is_seated = false;
 }
 
@@ -157,7 +160,7 @@ void Queue::leave_all() {
     std::optional<Error> ignored;
     attempt(ignored, [&] {
       if (queue.is_seated && queue.taker && !keeps_last) {
-        queue.settle_saves(true);
+        queue.settle_saves(*queue.taker, true);
         queue.use({}, [](Client& client) { client.release(taker_of({port::my_rank()})); });
       }
       if (!queue.connection_) return;

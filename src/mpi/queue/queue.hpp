@@ -53,11 +53,11 @@ class Queue {
   bool is_gone(Rank number) const;
 
   // Waits until no save of this rank's can change the checkpoint of the task that it holds.
-  void settle_saves(bool are_wanted) const;
+  void settle_saves(const Group& with, bool are_wanted) const;
   void note_taken(const Taken& taken, GroupPtr by);
   // It has failed here, and may have succeeded for the other ranks.
   void note_missed_take(GroupPtr by);
-  void note_done(Task task, bool is_unseated);
+  void note_done(Task task, const Group& by, bool is_unseated);
   bool has_given_up(Task task) const { return given_up_.contains(task); }
 
   std::optional<Task> held;  // may be Client::kLast
@@ -77,6 +77,7 @@ class Queue {
   };
 
   static Queue* owner_of(std::string_view name);
+  void end_task(const Group& with);
   void let_go(GroupPtr next_taker);
 
   const std::string name_;

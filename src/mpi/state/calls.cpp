@@ -1,5 +1,6 @@
 // The MPIX_State_ calls.
 #include "mpi/binding/api.hpp"
+#include "mpi/checkpoint/claims.hpp"
 #include "mpi/state/offers.hpp"
 #include "mpi/state/reading.hpp"
 #include "mpi/state/state_call.hpp"
@@ -20,8 +21,10 @@ void State_protect(const char* label, void* buf, MPI_Count count, MPI_Datatype t
 
 void State_restore(MPI_Comm comm, const char* name, MPI_Count* step) {
   Comm& members = intracomm_of(comm);
-  *step = state::restore(members, name);
-  state::restart_interval(members, name);
+  const state::Restored restored = state::restore(members, name);
+  *step = restored.step;
+  checkpoint::note_restore(checkpoint::Name::of(name));
+  state::note_joint_call(members, name, restored.age);
 }
 
 void State_offer(MPI_Comm comm, const char* name, MPI_Count step) {
@@ -31,8 +34,7 @@ void State_offer(MPI_Comm comm, const char* name, MPI_Count step) {
 void State_save(MPI_Comm comm, const char* name, MPI_Count step) {
   Comm& members = intracomm_of(comm);
   state::StateCall(members, {.task = checkpoint::Task::kSave, .step = step}).run(name);
-  state::note_saved(checkpoint::Name::of(name));
-  state::restart_interval(members, name);
+  state::note_joint_call(members, name, 0s);
 }
 
 void State_read(const char* name, int rank, const char* label, MPI_Count offset, void* buf,

@@ -7,13 +7,20 @@
 namespace tidelock::mpi::state {
 
 void offer(Comm& comm, const char* name, std::int64_t step);
-// After a save or restore that the program asked for: the wait for the next save begins anew.
-void restart_interval(const Comm& comm, std::string_view name);
+// After a save or restore that the program asked for. The name's last save is now that old.
+void note_joint_call(const Comm& comm, std::string_view name, Time age);
 
-// For a task that passes on. Returns once no offered save of this rank can still take effect.
-void settle_saves(std::string_view name);
-// For a name that is about to be dropped by one of the ranks that saved it. All of them call this,
-// which gives up any offered save and does not wait.
-void abandon_saves(std::string_view name);
+// The rest take the name of a task's checkpoint. They also act on any other name that has been
+// restored for that task. All ranks of `taker` call them.
+//
+// Returns once no offered save of this rank can still take effect. If they are not wanted, it gives
+// up those that no other rank has a part in.
+void settle_saves(std::string_view task, const Group& taker, bool are_wanted);
+// Its result is safe, or it has passed on, so no move or stop need wait for its save.
+void end_task(std::string_view task, const Group& taker);
+
+// Before a task is taken. It never returns in a world that moves or stops, unless there is more to
+// save.
+void await_leave_to_take();
 
 }  // namespace tidelock::mpi::state

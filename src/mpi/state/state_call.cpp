@@ -39,38 +39,34 @@ Error misfit(Comm& comm, const checkpoint::Name& name, const wire::CheckpointFac
 }  // namespace
 
 StateCall::StateCall(Comm& comm, const wire::CheckpointCall& its_request)
-    : JointCall(comm, its_request),
-      is_whole_world_(!comm.connection && std::cmp_equal(comm.size(), port::world_size())) {
+    : JointCall(comm, its_request) {
   message::begin_call();
   enlist();
 }
 
 void StateCall::prepare() {
   request.arrays = describe(segment_.emplace().runs);
-  if (request.task == Task::kSave && request.in_background == 0 && is_whole_world_)
-    is_needless = has_saved_enough(request.name);
   if (request.task == Task::kRestore) request.excerpt.length = std::ssize(segment_->table);
 }
 
 void StateCall::take_part() {
-  if (is_needless) stand_by();
   join();
   if (result.outcome == Outcome::kFault) {
     throw Error(MPI_ERR_BUFFER, "an array that some rank has protected cannot be {}; was it freed?",
                 request.task == Task::kSave ? "read" : "written");
   }
   const bool found_none = result.outcome == Outcome::kMissing && result.has_written == 0;
-  const bool is_put_off = result.outcome == Outcome::kNoMemory && request.in_background != 0;
+  const bool is_put_off = result.outcome == Outcome::kNoMemory && request.offer.machines != 0;
   if (!found_none && !is_put_off && result.outcome != Outcome::kWrongSize) check_result();
 }
 
-std::int64_t restore(Comm& comm, const char* name) {
+Restored restore(Comm& comm, const char* name) {
   StateCall call(comm, {.task = Task::kRestore});
   call.run(name);
   const wire::CheckpointResult& result = call.result;
   if (result.outcome == Outcome::kWrongSize) throw misfit(comm, call.request.name, result.facts);
-  if (result.outcome == Outcome::kDone) return result.step;
-  return result.facts.is_lost != 0 ? MPIX_STEP_LOST : MPIX_STEP_NONE;
+  if (result.outcome == Outcome::kDone) return {result.step, Time(result.facts.age_ns)};
+  return {result.facts.is_lost != 0 ? MPIX_STEP_LOST : MPIX_STEP_NONE};
 }
 
 }  // namespace tidelock::mpi::state

@@ -14,11 +14,14 @@ class StateCall final : public checkpoint::JointCall {
   void prepare() override;
   void take_part() override;
 
-  const bool is_whole_world_;  // so no other rank needs these to go on
   std::optional<Segment> segment_;
 };
 
-// Returns the step, or MPIX_STEP_NONE or MPIX_STEP_LOST.
-std::int64_t restore(Comm& comm, const char* name);
+struct Restored {
+  std::int64_t step = 0;  // or MPIX_STEP_NONE or MPIX_STEP_LOST
+  Time age{};
+};
+
+Restored restore(Comm& comm, const char* name);
 
 }  // namespace tidelock::mpi::state

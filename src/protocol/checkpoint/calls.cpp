@@ -48,6 +48,10 @@ void Calls::receive(const Result& note) {
   const auto found = calls_.find(note.result.call);
   if (found == calls_.end() || found->second.join.outcome != Outcome::kNone) return;
   Call& call = found->second;
+  if (note.result.outcome == Outcome::kCaptured) {
+    if (call.is_offered && call.captured) post_.host.tell(call.join.rank, note.result);
+    return;
+  }
   wire::CheckpointResult result = note.result;
   // A successor starts the call again, perhaps after a save of another shape. kWrongSize would say
   // that no byte has changed, but the checkpoint that the call was reading is gone.
@@ -66,13 +70,15 @@ void Calls::receive(const Result& note) {
   post_.host.tell(call.join.rank, result);
 }
 
+// An offer has no request by which the program could order later calls after it. So its rank goes
+// on only once the registrar has it in line.
 void Calls::note_captured(CallId id, Image copy, std::shared_ptr<Claim> claim) {
   Call& call = calls_.at(id);
   call.memory.reset();
   call.captured = std::move(copy);
   call.claim = std::move(claim);
   call.join.facts.pause_ns = std::max<std::int64_t>((post_.now - call.began).count(), 1);
-  post_.host.tell(call.join.rank, {id, call.join.step, Outcome::kCaptured});
+  if (!call.is_offered) post_.host.tell(call.join.rank, {id, call.join.step, Outcome::kCaptured});
   join(call);
 }
 

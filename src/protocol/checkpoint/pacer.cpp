@@ -22,11 +22,9 @@ constexpr Seconds kHeadStart = 60s;
 // So they count as one.
 constexpr Time kCatchUp = 5s;
 constexpr Time kTogether = 1s;
-constexpr Time kPlaceKeptFor = 5s;  // in the line for memory
-constexpr Time kLapsesAfter = 3s;   // beyond two gaps between meetings
-constexpr Time kUnknownGap = 300s;
-constexpr std::size_t kMostNames = 256;  // of a rank, before lapsed ones are forgotten
-constexpr Time kLongestWay = 120s;       // that a save gives to others
+constexpr Time kPlaceKeptFor = 5s;     // in the line for memory
+constexpr Time kLongestWay = 120s;     // that a save gives to others
+constexpr int kSavesRemembered = 256;  // of single ranks, for the longest
 constexpr Time kNever = 1000h;
 // Ranks with this much take turns even where there is memory. Their saves share the link anyway.
 constexpr std::int64_t kHugeState = 64 << 20;
@@ -77,40 +75,6 @@ void Pacer::note_lost_rank(Time now) {
   ranks_lost_ = now - began_ < kCatchUp ? 1 : ranks_lost_ + 1;
 }
 
-void Pacer::enlist(Rank rank, const wire::CheckpointName& name) {
-  const std::lock_guard lock(mutex_);
-  Saver& saver = savers_[rank];
-  saver.is_enlisted = true;
-  for (Series& each : saver.series) each.has_lapsed |= name.text().empty() || each.name == name;
-  saver.offers = !std::ranges::all_of(saver.series, &Series::has_lapsed);
-  saver.is_asked &= saver.offers;
-  saver.reserved = 0;
-}
-
-// No call says that a name has had its last offer. It lapses when others go on meeting without it,
-// so a rank that hangs keeps all its debts. One that has met only once may be offered seldom, but
-// does not hold up the job's end, or the rank's.
-Pacer::Series& Pacer::note_meeting(Saver& saver, const wire::CheckpointName& name, Time now) const {
-  std::vector<Series>& all = saver.series;
-  auto own = std::ranges::find(all, name, &Series::name);
-  if (own == all.end()) {
-    if (all.size() >= kMostNames) std::erase_if(all, std::mem_fn(&Series::has_lapsed));
-    if (all.size() >= kMostNames) all.erase(std::ranges::min_element(all, {}, &Series::met_at));
-    own = all.insert(all.end(), {.name = name, .met_at = now});
-  } else {
-    own->gap = now - std::exchange(own->met_at, now);
-  }
-  own->has_lapsed = false;
-  own->has_met = true;
-  own->is_asked |= saver.is_asked;
-  const Time unknown_gap = is_over_ || saver.is_leaving ? 0s : kUnknownGap;
-  for (Series& each : all) {
-    const Time gap = std::max(each.gap.value_or(unknown_gap), own->gap.value_or(0s));
-    each.has_lapsed |= now - each.met_at > 2 * gap + kLapsesAfter;
-  }
-  return *own;
-}
-
 // Young's interval, for the losses that strike the rank's own group.
 std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer, Time now,
                                   const wire::CheckpointName& name) {
@@ -118,10 +82,9 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
   Saver& saver = savers_[rank];
   offered_ -= std::exchange(saver.bytes, std::clamp<std::int64_t>(offer.bytes, 0, INT64_MAX >> 16));
   offered_ += saver.bytes;
-  if (!std::exchange(saver.offers, true) && is_over_) ask(saver);
   const Series& series = note_meeting(saver, name, now);
   if (series.is_asked) return std::nullopt;
-  if (is_over_) return kNever;
+  if (is_stopping_) return kNever;
   if (saver.ways_given > 0 && fixed_ != 0s) return 1s;
   if (fixed_ >= 0s) return fixed_;
   const Seconds age = now - began_;
@@ -188,11 +151,14 @@ void Pacer::release(Rank rank) {
   if (const auto found = savers_.find(rank); found != savers_.end()) found->second.reserved = 0;
 }
 
-void Pacer::save_began(Rank rank, const wire::CheckpointName& name) {
+void Pacer::save_began(Rank rank, const wire::CheckpointName& name, bool is_waiting) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
   const auto series = std::ranges::find(saver.series, name, &Series::name);
-  if (series != saver.series.end()) series->is_answering = series->is_asked;
+  if (series != saver.series.end()) {
+    series->is_answering = series->is_asked;
+    series->is_waiting = is_waiting;
+  }
   saver.work = {};
 }
 
@@ -201,19 +167,22 @@ void Pacer::note_work(Rank rank, Time spent) {
   if (const auto found = savers_.find(rank); found != savers_.end()) found->second.work += spent;
 }
 
-void Pacer::save_ended(Rank rank, bool is_done, const wire::CheckpointName& name,
-                       bool has_given_way) {
+void Pacer::save_ended(Rank rank, bool is_done, const wire::CheckpointName& name, Time now,
+                       Time spent, bool has_given_way) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
   saver.reserved = 0;
   if (!has_given_way) saver.ways_given = 0;
+  if (is_done) {
+    saver.last_work = saver.work;
+    longest_save_ = std::max(spent, longest_save_ - longest_save_ / kSavesRemembered);
+    std::erase_if(unpaid_, [&](const Debt& each) { return each.name == name; });
+  }
   const auto series = std::ranges::find(saver.series, name, &Series::name);
-  const bool has_answered =
-      series != saver.series.end() && std::exchange(series->is_answering, false);
-  if (!is_done) return;
-  saver.last_work = saver.work;
-  if (series != saver.series.end()) series->has_saved = true;
-  if (has_answered) saver.is_asked = series->is_asked = false;
+  if (series == saver.series.end()) return;
+  series->has_saved |= is_done;
+  series->is_waiting = false;
+  if (std::exchange(series->is_answering, false) && is_done) note_answer(saver, *series, now);
 }
 
 // Every machine of the group draws the same share of a range that doubles.
@@ -223,11 +192,6 @@ void Pacer::give_way(Rank rank, ContextId call, Time spent, Time now) {
   const Time range =
       std::min(std::max<Time>(spent, 1s) * (1 << std::min(saver.ways_given++, 8)), kLongestWay);
   saver.not_before = now + range / 1000 * static_cast<int>(scramble(call) % 1000);
-}
-
-void Pacer::rank_ended(Rank rank) {
-  const std::lock_guard lock(mutex_);
-  if (const auto ended = savers_.extract(rank)) offered_ -= ended.mapped().bytes;
 }
 
 bool Pacer::offers(Rank rank) {
@@ -245,39 +209,6 @@ std::optional<std::uint64_t> Pacer::offered_bytes() {
   return all;
 }
 
-void Pacer::ask(Saver& saver) {
-  saver.is_asked = true;
-  for (Series& each : saver.series) {
-    each.is_asked = true;
-    each.is_answering = each.has_met = false;
-  }
-}
-
-void Pacer::ask_to_save(Rank rank) {
-  const std::lock_guard lock(mutex_);
-  savers_[rank].is_leaving = true;
-  ask(savers_[rank]);
-}
-
-void Pacer::ask_all(bool is_last_time) {
-  const std::lock_guard lock(mutex_);
-  is_over_ |= is_last_time;
-  for (auto& [rank, saver] : savers_) {
-    if (saver.offers) ask(saver);
-  }
-}
-
-std::vector<Pacer::Debt> Pacer::debts() {
-  const std::lock_guard lock(mutex_);
-  std::vector<Debt> all;
-  for (const auto& [rank, saver] : savers_) {
-    for (const Series& each : saver.series) {
-      if (each.is_owed()) all.push_back({rank, each.name, each.has_met, each.is_answering});
-    }
-  }
-  return all;
-}
-
 std::vector<Rank> Pacer::enlisted() {
   const std::lock_guard lock(mutex_);
   std::vector<Rank> all;
@@ -285,13 +216,6 @@ std::vector<Rank> Pacer::enlisted() {
     if (saver.is_enlisted) all.push_back(rank);
   }
   return all;
-}
-
-bool Pacer::owes_save(Rank rank) {
-  const std::lock_guard lock(mutex_);
-  const auto found = savers_.find(rank);
-  return found != savers_.end() &&
-         (found->second.is_asked || std::ranges::any_of(found->second.series, &Series::is_owed));
 }
 
 }  // namespace tidelock::protocol::checkpoint

@@ -1,5 +1,5 @@
-// Tells a machine's ranks which of their offers to save. Any thread may call it.
-// See journal/state.md for the reasoning.
+// Tells a machine's ranks which of their offers to save, and when to stand still. Any thread may
+// call it. // See journal/state.md for the reasoning.
 #pragma once
 
 #include <functional>
@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/checkpoint/tally.hpp"
 #include "wire/checkpoint.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -23,6 +24,7 @@ class Pacer {
     wire::CheckpointName name;
     bool has_met = false;  // since it was asked
     bool is_saving = false;
+    bool has_died = false;  // so it will never be made
   };
 
   // `fixed` is the user's interval, or negative.
@@ -47,27 +49,34 @@ class Pacer {
   bool reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer, Time now,
                bool has_drafts = false);
   void release(Rank rank);
-  void save_began(Rank rank, const wire::CheckpointName& name = {});
+  // `is_waiting` says that the rank computes nothing until it has ended.
+  void save_began(Rank rank, const wire::CheckpointName& name = {}, bool is_waiting = false);
   // The engine has spent this on the rank's store, while the rank was not waiting for it.
   void note_work(Rank rank, Time spent);
-  void save_ended(Rank rank, bool is_done, const wire::CheckpointName& name = {},
-                  bool has_given_way = false);
+  void save_ended(Rank rank, bool is_done, const wire::CheckpointName& name = {}, Time now = {},
+                  Time spent = {}, bool has_given_way = false);
   // That save, which took `spent`, has given way to others for memory. It is soon tried again.
   void give_way(Rank rank, ContextId call, Time spent, Time now);
-  void rank_ended(Rank rank);
+  void rank_ended(Rank rank, bool has_finalized = false);
 
   bool offers(Rank rank);
   // The state of all ranks that offer, or none if no rank does.
   std::optional<std::uint64_t> offered_bytes();
-  // Before the rank is ended. Its group saves each name at its next meeting, and again until a save
-  // is done.
+  // The rank is to leave. Its group saves each name at its next meeting, and again until a save is
+  // done. To repeat it changes nothing.
   void ask_to_save(Rank rank);
-  // False once each name that it still offers has a save that began after ask_to_save(), or the
-  // rank has ended.
-  bool owes_save(Rank rank);
-  // Every rank that offers. After the last time, a rank saves only if it begins to offer.
+  void let_stay(Rank rank);
+  // Every rank that offers. After the last time, all are to leave.
   void ask_all(bool is_last_time);
+  void call_off_stop();
+  bool is_stopping();
+  // Those of dead ranks stay until their names are saved here, or all are asked anew.
   std::vector<Debt> debts();
+  Tally tally(Rank rank);
+  void note_tally(Rank rank, const Tally& of_world);
+  wire::Course course(Rank rank, Time now, bool is_between_tasks = false);
+  // From asking until the saves are safe in memory, by what has been measured.
+  Time time_to_save();
   std::vector<Rank> enlisted();
 
  private:
@@ -80,7 +89,9 @@ class Pacer {
     bool is_asked = false;
     bool has_met = false;
     bool has_saved = false;
-    bool is_answering = false;  // its save began after it was asked
+    bool is_answering = false;  // its save has all that was computed when it was asked
+    bool is_waiting = false;    // the rank, for that save
+    Time answered_at = Time::min();
 
     bool is_owed() const { return is_asked && !has_lapsed; }
   };
@@ -89,6 +100,9 @@ class Pacer {
     bool is_enlisted = false;
     bool offers = false;
     bool is_leaving = false;
+    std::optional<Time> leaves_since;  // its first meeting as such
+    bool has_stopped = false;          // as in Tally
+    Tally of_world;
     bool is_asked = false;  // and has saved no name since
     std::vector<Series> series;
     ContextId group = 0;
@@ -107,14 +121,16 @@ class Pacer {
     std::size_t bytes = 0;
   };
 
+  bool leaves(const Saver& saver) const { return is_stopping_ || saver.is_leaving; }
   static void ask(Saver& saver);
+  void note_answer(Saver& saver, Series& series, Time now) const;
   Series& note_meeting(Saver& saver, const wire::CheckpointName& name, Time now) const;
 
   const Time fixed_;
   const Time began_;
   const HasRoom has_room_;
   std::mutex mutex_;
-  bool is_over_ = false;
+  bool is_stopping_ = false;
   std::size_t live_ = 1;
   std::size_t lost_ = 0;
   std::size_t lost_before_ = 0;  // it joined, which do not count
@@ -124,7 +140,9 @@ class Pacer {
   Time rank_lost_at_ = Time::min();
   double setbacks_ = 0;
   std::uint64_t offered_ = 0;  // the bytes of all savers
+  Time longest_save_{};
   std::map<Rank, Saver> savers_;
+  std::vector<Debt> unpaid_;  // by ranks that have died
   std::map<ContextId, Waiter> waiters_;
 };
 

@@ -91,6 +91,10 @@ void Registrar::receive(StoreId from, const Join& join) {
     conclude(join.call, join.outcome);
   } else if (call.members.size() == call.size) {
     queue_.push_back(join.call);
+    if (call.facts.pause_ns == 0) return;
+    call.captured_at = post_.now;
+    for (const StoreId store : call.present)
+      post_.send(store, name_, Result{{join.call, call.step, Outcome::kCaptured}});
   }
 }
 

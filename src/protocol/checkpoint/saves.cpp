@@ -167,8 +167,8 @@ void Registrar::continue_save() {
   }
   if (must_press_ || !awaited_.empty() || doubt_the_rest()) return;
   point("committing_save");
-  next_.saved_at = post_.now;
   Call& call = calls_.at(serving_);
+  next_.saved_at = call.captured_at.value_or(post_.now);
   call.facts.is_progress = list_.blank() || next_.step > list_.step;
   commit(std::exchange(next_, {}));
   note_facts(call);

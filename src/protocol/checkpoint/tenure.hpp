@@ -7,15 +7,16 @@
 namespace tidelock::protocol::checkpoint {
 
 struct Tenure {
-  // The name passes from a running team only by a save that the program asked for, and only to a
-  // team that goes on from that save. `edition` is the list's.
+  // The name passes from a running team with its task. Otherwise it does so only by a save that the
+  // program asked for, and to a team that goes on from that save. `edition` is the list's.
   bool yields_to(const wire::CheckpointClaim& claim, std::uint64_t edition) const {
     if (team == wire::kNoTeam || team == claim.team || team == claim.ended_team) return true;
+    if (task != 0 && task == claim.task) return true;
     return is_offered == 0 && edition != replaced && edition != 0 && claim.seen == edition;
   }
   void grant(const wire::CheckpointClaim& claim, std::uint64_t edition) {
-    *this = {claim.team, claim.is_offer, claim.is_offer != 0 ? 0 : edition, dropped_queue,
-             saved_after};
+    *this = {claim.team,    claim.is_offer, claim.is_offer != 0 ? 0 : edition,
+             dropped_queue, saved_after,    claim.task};
   }
   // A drop frees the name. If it is part of a queue's drop, that queue's holders lose it for good.
   void drop(const wire::CheckpointClaim& claim, bool stays_on_disk) {
@@ -43,6 +44,7 @@ struct Tenure {
   std::uint64_t replaced = 0;  // the edition before that team's save
   std::uint64_t dropped_queue = 0;
   std::uint64_t saved_after = 0;  // the name has been saved since the drop of all queues up to this
+  std::uint64_t task = 0;         // as in the claim
 };
 
 }  // namespace tidelock::protocol::checkpoint

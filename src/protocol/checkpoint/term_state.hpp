@@ -27,8 +27,9 @@ class TermState {
     std::set<StoreId> present;  // those that have neither left nor failed
     Outcome outcome = Outcome::kNone;
     Facts facts;
-    int waits = 0;              // of a save, for memory
-    bool lacked_alone = false;  // its last try found no memory, and no rival
+    int waits = 0;                    // of a save, for memory
+    std::optional<Time> captured_at;  // if its ranks have gone on since
+    bool lacked_alone = false;        // its last try found no memory, and no rival
   };
 
   // What the last round was for.

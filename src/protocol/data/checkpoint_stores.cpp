@@ -259,7 +259,7 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
     pace(turn, rank, *asked);
     return true;
   }
-  if (asked->task == Task::kSave) pacer_->save_began(rank, asked->name);
+  if (asked->task == Task::kSave) pacer_->save_began(rank, asked->name, asked->in_background == 0);
   checkpoint::Window window;
   if (asked->has_window() && asked->window == 0) {
     window = open_arrays(rank, *asked);
@@ -282,17 +282,19 @@ void CheckpointStores::pace(Turn& turn, Rank rank, const wire::CheckpointCall& c
   wire::CheckpointResult result{.call = call.call, .outcome = Outcome::kDone};
   // Then its store makes room, and other saves' bookings here must not hold it up.
   const bool may_wait = call.arrays.count != 0 && room_->is_large(call.offer.bytes);
-  if (call.task == Task::kAdvise && call.name.text().empty()) {  // on any of its names
-    result.interval_ns = pacer_->owes_save(rank) ? -1 : 0;
+  const Time now = context_.clock.now().running;
+  if (call.task == Task::kAskCourse || call.task == Task::kAskCourseBetweenTasks) {
+    result.course = pacer_->course(rank, now, call.task == Task::kAskCourseBetweenTasks);
   } else if (call.task == Task::kAdvise) {
     Local& held = store_of(context_.directory.slot_of(rank));
     with_store(turn, held.slot, [&](CheckpointStore&) {
       held.caller = rank;
       held.set_filled(true);
     });
-    const auto interval = pacer_->advise(rank, call.offer, context_.clock.now().running, call.name);
+    const auto interval = pacer_->advise(rank, call.offer, now, call.name);
     result.interval_ns = interval ? interval->count() : -1;
-  } else if (!pacer_->reserve(rank, call.window, call.offer, context_.clock.now().running,
+    result.course = pacer_->course(rank, now);
+  } else if (!pacer_->reserve(rank, call.window, call.offer, now,
                               !may_wait && room_->has_rival(call.name))) {
     result.outcome = Outcome::kNoMemory;
   } else {
@@ -327,10 +329,10 @@ void CheckpointStores::save_ended(const checkpoint::EndedSave& save) {
   const bool lacked_memory = outcome == Outcome::kNoMemory && save.was_offered;
   const bool gives_way = lacked_memory && facts.was_crowded != 0;
   const bool has_failed = lacked_memory && !gives_way;
+  const Time now = context_.clock.now().running;
   pacer_->save_ended(save.rank, outcome == Outcome::kDone || outcome == Outcome::kDiscarded,
-                     save.name, gives_way);
-  if (gives_way)
-    pacer_->give_way(save.rank, save.result.call, save.duration, context_.clock.now().running);
+                     save.name, now, save.duration, gives_way);
+  if (gives_way) pacer_->give_way(save.rank, save.result.call, save.duration, now);
   if (!save.is_first_member || (outcome != Outcome::kDone && !has_failed)) return;
   control_.checkpoint_event(
       {.name = std::string(save.name.text()),
@@ -354,7 +356,6 @@ void CheckpointStores::end_calls(Turn& turn, Rank rank) {
       held->set_filled(false);
     });
   }
-  pacer_->rank_ended(rank);
 }
 
 void CheckpointStores::ask_cataloguer(const wire::CheckpointName& name,
