@@ -122,6 +122,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [full-saves](full-saves.md) | Saving 9 GB a machine: what it costs, fresh pages, no save before a task's end, and a restore through a second loss |
 | [full-calm](full-calm.md) | Why that job was half idle: bound ranks, and the meetings of offers |
 | [full-storm](full-storm.md) | Two storms of 4,096 ranks of 256 MiB on real machines, with one lost every minute |
+| [standing-still](standing-still.md) | Last saves that block, when a world may stand still, one clock for each name, and meetings of steps that have become slow |
 | [moving-teams](moving-teams.md) | Moving teams off a machine that is not sick, but sets their pace |
 | [restart-phases](restart-phases.md) | Where the restart of a pod goes on real machines, and why fuller views did not shorten it |
 | [pacing-short-tasks](pacing-short-tasks.md) | What a dense save really costs, and why no other interval gains a point |

@@ -106,8 +106,8 @@ inline constexpr std::uint64_t kUnopenedQueue = 1;
 
 // By what right a call changes a name.
 struct CheckpointClaim {
-  std::uint32_t team = kNoTeam;  // these five are for kClaim
-  std::uint32_t is_offer = 0;
+  std::uint32_t team = kNoTeam;        // these five are for kClaim
+  std::uint32_t is_offer = 0;          // and this is for a save too
   std::uint64_t ended_team = kNoTeam;  // whose claim no longer counts
   std::uint64_t task = 0;              // a hash of the task for which it has restored the name
   std::uint64_t seen = 0;              // the edition that the team has restored or read

@@ -4,6 +4,9 @@
 //   quick=N   the first N steps take no time
 //   seldom=S  "seldom" is offered at the first step, and then once more S seconds after the cue
 //   lock=1    each offer is made under a lock that all teams need, but for every seventh
+//   dies=1    once there is a save, each attempt is killed within 100 steps
+#include <csignal>
+
 #include "state/model.hpp"
 using namespace test;
 
@@ -42,6 +45,8 @@ int main(int argc, char** argv) {
     if (locks) MPI_Win_unlock(0, window);
     if (number("seldom", 0) != 0 && (i == 1 || i == 40 + 100 * number("seldom", 0)))
       MPIX_State_offer(group, "seldom", step);
+    if (number("dies", 0) != 0 && i % 100 == 0 && saved_step(name.c_str()) >= 0)
+      CHECK(raise(SIGKILL) == 0);
     if (i == 40 && me == 0) printf("team %d runs\n", team);
   }
 }

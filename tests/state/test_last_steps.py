@@ -78,3 +78,10 @@ def test_a_stop_waits_for_the_second_offer_of_a_name(teams):
 def test_no_team_stands_still_with_a_lock_that_another_needs(teams):
     saved = stop(teams, "-n 4 --team-size 1 --machines 3", "lock=1", count=4)
     assert len(saved) == 4
+
+
+def test_work_that_keeps_being_lost_comes_due(teams):
+    options = "-n 1 --team-size 1 --checkpoint-every 3 --max-restarts 1000"
+    teams.start(options, teams.mpi.program("state/last_steps"), "dies=1")
+    first, second = teams.await_output(lambda _: len(s := teams.events("save")) > 1 and s[:2])
+    assert second["step"] > first["step"] and teams.events("restarted")

@@ -62,6 +62,44 @@ struct Site {
   Story job;
 };
 
+ModelCall& begin_last_save(Story& job, std::int64_t step) {
+  job.stop();
+  ModelCall& save = job.save(step);
+  save.is_offered = true;
+  return save;
+}
+
+TEST(CheckpointStop, WritesTheLastSaveWithoutASecondCopy) {
+  Site site(1, 5, {300'000, 500});
+  ASSERT_EQ(site.job.finish(site.job.save(1)), Outcome::kDone);
+  ASSERT_EQ(site.job.finish(begin_last_save(site.job, 2)), Outcome::kDone);
+  EXPECT_LE(site.job.memory(), site.job.bytes());
+  EXPECT_EQ(site.step_after_power_cut(), 2);
+  // The program is told that this one would outlive a machine.
+  ASSERT_EQ(site.job.finish(site.job.save(3)), Outcome::kDone);
+  EXPECT_EQ(site.job.settled_step(), 3);
+}
+
+// Step 1 is only in memory when the job stops.
+TEST(CheckpointStop, KeepsTheOldSaveOrTheLastThroughACrashAtAnyStep) {
+  constexpr MachineId kMachines = 5;
+  for (int at = 0, reached = 0; reached >= at - 1; ++at) {
+    for (MachineId victim = 0; victim < kMachines; ++victim) {
+      SCOPED_TRACE(testing::Message() << "step " << at << ", machine " << victim);
+      Site site(at * kMachines + victim, kMachines);
+      ASSERT_EQ(site.job.finish(site.job.save(1)), Outcome::kDone);
+      const ModelCall& last = begin_last_save(site.job, 2);
+      reached = std::max(reached, site.job.run(at));
+      site.job.crash(victim);
+      site.job.run();
+      site.close();
+      const std::int64_t step = site.step_after_power_cut();
+      EXPECT_TRUE(step == 2 || (step == 1 && (last.outcome != Outcome::kDone || site.has_failed())))
+          << step;
+    }
+  }
+}
+
 enum class Work : std::uint8_t { kWrite, kSync, kDrop, kLoad, kClose };
 
 class EachDiskStep : public testing::TestWithParam<std::tuple<Work, Fault>> {};

@@ -44,6 +44,21 @@ TEST(CheckpointCodes, KeepEveryByteThroughChangesAndLosses) {
   }
 }
 
+// The way from the first rank to the registrar may be the slower.
+TEST(CheckpointState, AnOfferIsInLineOnceItsRanksGoOn) {
+  for (int seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, 5, 1, {100, 100});
+    ModelCall& offer = story.save(1);
+    offer.in_background = offer.is_offered = true;
+    const ModelCall::Member& first = offer.members[0];
+    while (first.state == ModelCall::Member::State::kDue || first.window->lent)
+      ASSERT_TRUE(story.step());
+    ASSERT_EQ(story.finish(story.save(2, 2)), Outcome::kDone);
+    ASSERT_EQ(story.settled_step(), 2);
+  }
+}
+
 TEST(CheckpointCodes, LeaveOneWholeSaveWheneverAFaultStrikes) {
   for (int seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);

@@ -195,6 +195,10 @@ void CheckpointWorld::offer_disk_work(std::vector<Action>& actions, std::vector<
   for (Node& node : nodes_) offer(node.machine, node.handed_over);
 }
 
+void CheckpointWorld::stop() {
+  for (ModelDisk& each : disks_) each.hurried = each.is_stopping = true;
+}
+
 bool CheckpointWorld::close() {
   for (ModelDisk& each : disks_) each.closing = true;
   pass_time(timing::kTick);
@@ -264,7 +268,8 @@ void CheckpointWorld::offer_moves(ModelCall& call, std::vector<Action>& actions)
            .step = call.step,
            .in_background = call.in_background,
            .name = call.own_name.value_or(name),
-           .excerpt = call.excerpt},
+           .excerpt = call.excerpt,
+           .offer = {.machines = call.is_offered}},
           {member.window, std::ssize(member.window->bytes)});
     });
   }

@@ -43,6 +43,7 @@ struct ModelCall {
   std::vector<Member> members;
   Excerpt excerpt;  // of each member
   bool in_background = false;
+  bool is_offered = false;
   std::optional<Name> own_name;  // in place of the world's
   bool revoked = false;
   Outcome outcome = Outcome::kNone;  // once the survivors have agreed
@@ -99,6 +100,7 @@ class CheckpointWorld {
   }
   // As when every rank has finalized. Returns whether the job could end now.
   bool close();
+  void stop();  // as by SIGTERM
   // Whether a machine that is left would fail the job for an unwritten save.
   bool has_given_up() const;
   void limit_memory(MachineId machine, std::int64_t bytes) { limits_[machine] = bytes; }

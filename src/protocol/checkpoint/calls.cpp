@@ -10,6 +10,7 @@ bool Calls::begin(Rank rank, const wire::CheckpointCall& call, Window window) {
   if (!added) return false;
   place->second.began = post_.now;
   place->second.is_offered = call.offer.machines != 0;
+  place->second.join.claim.is_offer |= place->second.is_offered;
   if (call.veto != Outcome::kNone) {
     veto(call.call, call.veto);
   } else if (call.task == Task::kSync && post_.disk == nullptr) {

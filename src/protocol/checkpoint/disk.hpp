@@ -61,6 +61,8 @@ class Disk {
   std::optional<std::int64_t> restore_before;  // a step, for the saves of earlier jobs
   // The job has been warned of its end, so no save waits for others to be written with it.
   std::atomic<bool> hurried = false;
+  // The whole job stops, so an offered save needs no second copy.
+  std::atomic<bool> is_stopping = false;
   // Every rank has finalized. A save that then cannot be written is given up, and fails the job.
   std::atomic<bool> closing = false;
   Unwritten unwritten;

@@ -126,6 +126,7 @@ void Registrar::receive(StoreId /*from*/, const Reply& reply, Bytes locations) {
     set_written({});
   const bool failed = reply.outcome != Outcome::kDone || reply.save != asked.save;
   if (!asked.writers.empty()) retry_at_ = failed ? post_.now + timing::kWriteAgainAfter : Time{};
+  if (failed && std::exchange(writes_first_, false)) review_at_ = post_.now;
   found_disk_full_ = !asked.writers.empty() && reply.outcome == Outcome::kNoSpace;
   // The packs of a write that was abandoned may have taken the room, and are gone now.
   if (found_disk_full_ && !asked.follows_full_disk) return;

@@ -110,6 +110,7 @@ class Registrar : TermState {
   void note_failure(StoreId store, const Order& order, const Answer& answer);
 
   // saves.cpp
+  bool is_for_disk(const Call& call) const;
   void start_save(const Call& call);
   void refuse_save(Outcome outcome);
   std::optional<StoreId> holder_of_base(std::uint32_t segment);

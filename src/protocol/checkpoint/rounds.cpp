@@ -91,6 +91,9 @@ bool Registrar::start_something() {
   if (review_at_ && *review_at_ <= post_.now && !is_put_off && review()) return true;
   if (follow_up_on_disk()) return true;
   if (waits_for_review_ && !is_put_off) return false;
+  // Its own write could not begin before that one has ended.
+  const Call* save = waiting(Task::kSave);
+  if (save != nullptr && is_for_disk(*save) && asked_ && !asked_->writers.empty()) return false;
   for (; !queue_.empty() && serving_ == 0; queue_.pop_front()) {
     const auto found = calls_.find(queue_.front());
     if (found != calls_.end() && found->second.outcome == Outcome::kNone) serving_ = found->first;
@@ -185,7 +188,7 @@ bool Registrar::review() {
   if (!is_fresh_from_disk_ || copies == 0) announce(copies);
   if (copies == 0)
     commit({.step = list_.step, .saved_at = list_.saved_at, .lost = true, .save = list_.save});
-  const bool repairs = copies > 0 && start_repair();
+  const bool repairs = copies > 0 && !writes_first_ && start_repair();
   is_fresh_from_disk_ &= repairs;
   return copies == 0 || repairs;
 }

@@ -16,7 +16,16 @@ constexpr int kMostDoublings = 7;
 
 }  // namespace
 
+// The last save of a job that stops is wanted only on disk, and nobody is told that it is safe.
+// With a second copy it could use another machine's memory for the first.
+bool Registrar::is_for_disk(const Call& call) const {
+  return post_.disk != nullptr && post_.disk->is_stopping && call.claim.is_offer != 0 &&
+         !call.captured_at && !call.has_lacked_memory;
+}
+
+// One copy replaces two only if those are on disk.
 void Registrar::start_save(const Call& call) {
+  has_one_copy_ = is_for_disk(call) && !is_unwritten();
   start_round(Phase::kSaving);
   next_ = {.step = call.step, .edition = round_};
   if (post_.disk != nullptr) next_.save = {post_.disk->job, round_};
@@ -86,14 +95,15 @@ bool Registrar::place_copy(std::uint32_t segment) {
   const bool is_at_member = first.serial == next_.edition;
   const auto last =
       is_at_member && !refused_.contains(segment) ? holder_of_base(segment) : std::nullopt;
-  if (last && (!full_.empty() || !has_better_partner(segment, first.store, *last))) {
-    order_copy(segment, first, *last, last);
-  } else if (const auto partner = partner_with_room(first.store, segment)) {
-    order_copy(segment, first, *partner, last);
-  } else if (is_at_member && !post_.layout.partner(name_, first.store, segment)) {
+  if (is_at_member &&
+      (has_one_copy_ || (!last && !post_.layout.partner(name_, first.store, segment)))) {
     done_[segment] = true;
     second = {};
     order(first.store, {.verb = Verb::kComplete, .segment = segment, .source_copy = first.serial});
+  } else if (last && (!full_.empty() || !has_better_partner(segment, first.store, *last))) {
+    order_copy(segment, first, *last, last);
+  } else if (const auto partner = partner_with_room(first.store, segment)) {
+    order_copy(segment, first, *partner, last);
   } else if (is_modest_) {
     must_press_ = true;
   } else {
@@ -137,6 +147,8 @@ bool Registrar::note_saved_copy(StoreId store, const Order& order, const Answer&
 // cannot, since its captures are all that is left of that step.
 void Registrar::lack_memory() {
   Call& call = calls_.at(serving_);
+  call.has_lacked_memory = true;
+  if (has_one_copy_) return start_save_again(0s);
   call.facts.was_crowded = had_rival_;
   // Other saves may have moved their copies off the machines that refused first.
   const bool is_again = std::exchange(call.lacked_alone, !had_rival_);
@@ -174,6 +186,7 @@ void Registrar::continue_save() {
   note_facts(call);
   if (is_unwritten()) record(0);
   announced_ = list_.surviving(post_);
+  writes_first_ = has_one_copy_;
   ahead_of_repair_ = 0;
   leads_.clear();
   full_.clear();  // the old copies are about to go

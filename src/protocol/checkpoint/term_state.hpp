@@ -29,7 +29,8 @@ class TermState {
     Facts facts;
     int waits = 0;                    // of a save, for memory
     std::optional<Time> captured_at;  // if its ranks have gone on since
-    bool lacked_alone = false;        // its last try found no memory, and no rival
+    bool has_lacked_memory = false;
+    bool lacked_alone = false;  // its last try found no memory, and no rival
   };
 
   // What the last round was for.
@@ -137,6 +138,8 @@ class TermState {
   bool waits_for_review_ = false;      // before it serves the next call
   bool is_modest_ = false;             // as in Order, for this save
   bool must_press_ = false;            // since that has left a segment with no partner
+  bool has_one_copy_ = false;          // this save is to have: see is_for_disk()
+  bool writes_first_ = false;          // and so the list has, until its write has failed
   Clearing clearing_;
 
   std::optional<Recording> recording_;
