@@ -274,6 +274,9 @@ bool Machine::awaits_forerunner(LocalWorld& world, const AttemptState& state) {
 void Machine::judge_attempt(LocalWorld& world, const AttemptState& state) {
   const Verdict& verdict = state.verdict.value();
   const AttemptProgress& progress = state.progress;
+  // A machine where the signal has reached it all the same has put it in doubt.
+  const bool is_spared =
+      ask_membership([&](const Membership& all) { return all.world_saves(world.progress.world); });
   if (state.has_failed) {
     world.progress.attempt.merge({{.cause = AttemptCause::kProgram,
                                    .status = verdict.status,
@@ -281,7 +284,8 @@ void Machine::judge_attempt(LocalWorld& world, const AttemptState& state) {
                                    .suspect = progress.result.suspect}});
   } else if (attempts_->has_check()) {
     run_step(world, AttemptStep::kCheck);
-  } else if (!progress.has(AttemptProgress::kWarned) && !progress.has(AttemptProgress::kInDoubt)) {
+  } else if (!progress.has(AttemptProgress::kInDoubt) &&
+             (!progress.has(AttemptProgress::kWarned) || is_spared)) {
     world.progress.attempt.flags |= AttemptProgress::kPassed;
   }
 }

@@ -20,13 +20,18 @@ void Machine::follow_musters() {
   for (auto& [id, world] : worlds_) {
     follow_muster(id, world);
     const Tally& tally = world.muster.tally();
-    if (movers.contains(id) && tally.is_saved() && tally.has_stopped != 0) move_team(id);
+    if (!tally.is_saved() || tally.has_stopped == 0) continue;
+    if (movers.contains(id)) move_team(id);
+    // It was warned for one of its hosts alone.
+    if (has_teams() && world.attempt.is_warned && !world.attempt.is_killed &&
+        ask_membership(std::mem_fn(&Membership::stop_state)).stage < StopStage::kSaving)
+      doom_attempt(id);
   }
 }
 
 void Machine::follow_muster(WorldId id, LocalWorld& world) {
   checkpoint::Pacer& pacer = stores_.pacer();
-  const bool is_to_end = pacer.is_stopping() || (world.attempt.is_warned && !has_teams());
+  const bool is_to_end = pacer.is_stopping() || world.attempt.is_warned;
   const Muster::Wish wish = world.attempt.is_to_move ? Muster::Wish::kSummon
                             : is_to_end              ? Muster::Wish::kJoin
                                                      : Muster::Wish::kNone;
@@ -34,6 +39,7 @@ void Machine::follow_muster(WorldId id, LocalWorld& world) {
   if (!std::exchange(world.attends_muster, attends) && !attends) return;
   Tally own;
   for (const LocalRank& each : world.ranks) {
+    own.is_finishing |= each.finalized;
     if (each.ended) continue;
     attends ? pacer.ask_to_save(each.rank) : pacer.let_stay(each.rank);
     if (!each.finalized) own.merge(pacer.tally(each.rank));

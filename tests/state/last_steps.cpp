@@ -4,7 +4,7 @@
 //   quick=N   the first N steps take no time
 //   seldom=S  "seldom" is offered at the first step, and then once more S seconds after the cue
 //   lock=1    each offer is made under a lock that all teams need, but for every seventh
-//   dies=1    once there is a save, each attempt is killed within 100 steps
+//   dies=1    each attempt is killed after 100 steps, or 500 if it found no save
 #include <csignal>
 
 #include "state/model.hpp"
@@ -34,6 +34,7 @@ int main(int argc, char** argv) {
   if (place == 0) printf("%s found %lld\n", name.c_str(), static_cast<long long>(step));
   FILE* log = fopen((name + "." + std::to_string(attempt) + ".log").c_str(), "a");
   for (int i = 0; i < number("quick", 0); ++i) MPIX_State_offer(group, name.c_str(), ++step);
+  const int last = step >= 0 ? 100 : 500;
   for (int i = 1;; ++i) {
     model.set(++step);
     sleep_for(0.01);
@@ -45,8 +46,7 @@ int main(int argc, char** argv) {
     if (locks) MPI_Win_unlock(0, window);
     if (number("seldom", 0) != 0 && (i == 1 || i == 40 + 100 * number("seldom", 0)))
       MPIX_State_offer(group, "seldom", step);
-    if (number("dies", 0) != 0 && i % 100 == 0 && saved_step(name.c_str()) >= 0)
-      CHECK(raise(SIGKILL) == 0);
+    if (number("dies", 0) != 0 && i == last) CHECK(raise(SIGKILL) == 0);
     if (i == 40 && me == 0) printf("team %d runs\n", team);
   }
 }

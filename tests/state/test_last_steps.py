@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from harness.faults import deliver
 from harness.process import eventually, send_signal
 from state.test_members import NEVER, members  # noqa: F401
 from teams.conftest import teams  # noqa: F401
@@ -85,3 +86,14 @@ def test_work_that_keeps_being_lost_comes_due(teams):
     teams.start(options, teams.mpi.program("state/last_steps"), "dies=1")
     first, second = teams.await_output(lambda _: len(s := teams.events("save")) > 1 and s[:2])
     assert second["step"] > first["step"] and teams.events("restarted")
+
+
+def test_a_saver_that_dies_during_a_stop_is_named_and_not_awaited(teams, points):
+    joining = points.hold("joining_save")
+    job = start(teams, "-n 2 --team-size 1 --checkpoint-dir saves --grace 1000", count=2)
+    send_signal([job.pid], signal.SIGTERM)
+    assert not deliver(signal.SIGKILL, [joining.wait()])
+    said = teams.end(75).stderr
+    [saved] = teams.events("save")
+    [missed] = {"run0.0", "run1.0"} - {saved["name"]}
+    assert f'"{missed}": not written to disk' in said

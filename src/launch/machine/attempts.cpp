@@ -11,7 +11,6 @@
 #include "base/local_socket.hpp"
 #include "launch/link/pulse.hpp"
 #include "launch/machine/command_paths.hpp"
-#include "protocol/checkpoint/pacer.hpp"
 #include "protocol/disk/files.hpp"
 
 namespace tidelock::launch {
@@ -264,6 +263,8 @@ void Attempts::conclude_step(WorldId world, const Verdict& verdict) {
   const bool is_in_doubt =
       had_sigterm_ && (attempt.step == AttemptStep::kCheck || attempt.strays.any_has_ended());
   if (is_in_doubt) return end_step(world, {.status = 1});
+  if (attempt.step == AttemptStep::kCollect && may_have_had_signal(world, attempt))
+    engine_->doubt_attempt(world, "SIGTERM may have cut it short");
   const bool has_collected = attempt.step == AttemptStep::kCollect && verdict.status == 0;
   end_step(world,
            has_collected ? attempt.strays.verdict(machine_->plan.hosts[self_].name) : verdict);
@@ -367,24 +368,31 @@ void Attempts::warn_attempt(WorldId world, AttemptCause cause) {
   if (attempt.step == AttemptStep::kPrepare ||
       (attempt.step == AttemptStep::kCheck && cause == AttemptCause::kStalled))
     attempt.doom_at = clock_.running();
-  protocol::checkpoint::Pacer& pacer = engine_->pacer();
-  for (const Rank rank : pacer.enlisted()) {
-    if (engine_->directory().world_of(rank) != world) continue;
-    attempt.savers.push_back(rank);
-    ranks_.spare(rank);
+  attempt.is_spared = engine_->world_saves(world);
+  for (const RankProcesses::View& view : ranks_.views()) {
+    if (!attempt.is_spared || engine_->directory().world_of(view.rank) != world) continue;
+    ranks_.spare(view.rank);
+    attempt.has_script |= view.has_script;
   }
+}
+
+// A scheduler signals every process. A script, or a program's own handler, may then stop short and
+// exit with 0.
+bool Attempts::may_have_had_signal(WorldId world, const Attempt& attempt) const {
+  if (!had_sigterm_) return attempt.dismiss_at && !attempt.is_spared;
+  const auto has_ignored = [this](Rank rank) { return engine_->has_ignored_sigterm(rank); };
+  return !attempt.is_spared || attempt.has_script ||
+         !std::ranges::all_of(engine_->directory().ranks_of(world, self_), has_ignored);
 }
 
 // Ranks that have finalized may yet finish the member.
 bool Attempts::has_saved(WorldId world, const Attempt& attempt) const {
-  if (attempt.savers.empty() || attempt.step || !engine_->has_saved(world)) return false;
-  bool any_runs = false;
-  for (const RankProcesses::View& view : ranks_.views()) {
-    if (engine_->directory().world_of(view.rank) != world || engine_->rank_finalized(view.rank))
-      continue;
-    any_runs = true;
-  }
-  return any_runs;
+  if (!attempt.dismiss_at || !engine_->world_saves(world) || attempt.step ||
+      !engine_->has_saved(world))
+    return false;
+  return std::ranges::any_of(ranks_.views(), [&](const RankProcesses::View& view) {
+    return engine_->directory().world_of(view.rank) == world && !engine_->rank_finalized(view.rank);
+  });
 }
 
 void Attempts::kill_attempt(WorldId world, AttemptCause /*cause*/) {

@@ -23,6 +23,11 @@ Json verdict_for(StopCause cause, const Plan& plan) {
                                                              : "mpiexec")}};
 }
 
+// The debt of a rank that has died is only named.
+bool awaits_saves(engine::Engine& engine) {
+  return !std::ranges::all_of(saves_owed(engine), &protocol::checkpoint::Pacer::Debt::has_died);
+}
+
 }  // namespace
 
 std::vector<protocol::checkpoint::Pacer::Debt> saves_owed(engine::Engine& engine) {
@@ -85,7 +90,7 @@ void LastSaves::tick(Time now) {
 void LastSaves::leave_alone() {
   if (engine_.may_have_copies() && !engine_.health(self_).draining)
     engine_.set_draining(self_, true);
-  if (!has_begun_ || plan_.is_ensemble() || !saves_owed(engine_).empty()) return;
+  if (!has_begun_ || plan_.is_ensemble() || awaits_saves(engine_)) return;
   // Without teams, the end of the ranks here may be the job's.
   if (!plan_.has_teams() && !disk_->is_done()) return;
   has_begun_ = false;
@@ -94,6 +99,7 @@ void LastSaves::leave_alone() {
 }
 
 void LastSaves::follow_stop(const protocol::StopState& state) {
+  disk_->is_stopping = true;
   begin();
   if (const Json verdict = verdict_for(state.cause, plan_); verdict != verdict_) {
     verdict_ = verdict;
@@ -112,7 +118,7 @@ void LastSaves::follow_stop(const protocol::StopState& state) {
 
 // A store counts its own rank's save as awaited until it is written, wherever its registrar is.
 bool LastSaves::has_done(StopStage stage) {
-  if (stage == StopStage::kSaving) return saves_owed(engine_).empty() && ranks_.are_all_spared();
+  if (stage == StopStage::kSaving) return !awaits_saves(engine_) && ranks_.are_all_spared();
   if (stage == StopStage::kSealing) return true;
   return disk_->is_done() && !has_output_to_write();
 }

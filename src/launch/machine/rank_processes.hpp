@@ -33,6 +33,7 @@ class RankProcesses {
     Halt halt;
     Time halted_for;
     Time finalized_for;
+    bool has_script;
   };
 
   RankProcesses(std::vector<RankSpec> specs, Handlers handlers);
