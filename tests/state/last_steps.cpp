@@ -21,7 +21,9 @@ int main(int argc, char** argv) {
   const int own = number("server", 0) != 0 && me == ranks - 1 ? groups : me * groups / ranks;
   MPI_Comm group = MPI_COMM_NULL;
   MPI_Comm_split(MPI_COMM_WORLD, own, me, &group);
-  while (own == groups) barrier();
+  if (own == groups) {
+    for (;;) barrier();
+  }
   int place = 0;
   MPI_Comm_rank(group, &place);
   MPI_Win window = MPI_WIN_NULL;

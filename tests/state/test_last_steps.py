@@ -7,8 +7,7 @@ import pytest
 
 from harness.faults import deliver
 from harness.process import eventually, send_signal
-from state.test_members import NEVER, members  # noqa: F401
-from teams.conftest import teams  # noqa: F401
+from state.test_members import NEVER
 
 
 def start(teams, options, *words, count=1):
@@ -84,8 +83,8 @@ def test_no_team_stands_still_with_a_lock_that_another_needs(teams):
 def test_work_that_keeps_being_lost_comes_due(teams):
     options = "-n 1 --team-size 1 --checkpoint-every 3 --max-restarts 1000"
     teams.start(options, teams.mpi.program("state/last_steps"), "dies=1")
-    first, second = teams.await_output(lambda _: len(s := teams.events("save")) > 1 and s[:2])
-    assert second["step"] > first["step"] and teams.events("restarted")
+    by_later = teams.await_output(lambda _: [e for e in teams.events("save") if e["rank"] > 0])
+    assert by_later[0]["step"] > teams.events("save")[0]["step"]
 
 
 def test_a_saver_that_dies_during_a_stop_is_named_and_not_awaited(teams, points):

@@ -79,9 +79,9 @@ void LastSaves::tick(Time now) {
   if (has_begun_) spare_savers();
   if (state.stage == StopStage::kLeaving && is_warned_ && !is_job_ending_) leave_alone();
   if (state.stage >= StopStage::kSaving) follow_stop(state);
+  if (has_begun_ && engine_.is_job_running()) note_unwritten();
   if (now < next_look_) return;
   next_look_ = now + kLookEvery;
-  if (has_begun_ && engine_.is_job_running()) note_unwritten();
   tell_agent(state);
 }
 

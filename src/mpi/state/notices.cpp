@@ -55,7 +55,7 @@ void take_notice(Rank source, Bytes bytes) {
   if (notice.verb == Verb::kAskCount) {
     notice.verb = Verb::kCount;
     notice.count = series != nullptr ? series->count : kNever;
-    if (series != nullptr) series->summons.emplace();
+    if (series != nullptr) series->summons = Series::Summons{};
     return send(source, notice);
   }
   if (series == nullptr) return;

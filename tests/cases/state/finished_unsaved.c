@@ -1,6 +1,7 @@
-// The loop of docs/state.md, for 200 steps of 30 ms. At the step argv[2] it makes the file argv[1]/nearly.
-#include <mpi.h>
+// The loop of docs/state.md, for 200 steps of 30 ms. At the step argv[2] it makes the file
+// argv[1]/nearly.
 #include <mpi-ext.h>
+#include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>

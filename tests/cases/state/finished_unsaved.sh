@@ -5,7 +5,7 @@
 "$BIN/mpicc" -O1 "$HERE/$NAME.c" -o last_steps || exit 2
 tl() { timeout 60 "$BIN/tidelock" "$@"; }
 [[ $control ]] && at=100 || at=194
-command=(--members 1 -n 2 --machines 3 --slots 2 --checkpoint-every 600 -- ./last_steps "$WORK" $at)
+command=(--members 1 -n 2 --machines 3 --slots 2 --checkpoint-every 600 -- ./last_steps "$WORK" "$at")
 setsid "$BIN/tidelock" ensemble --timeout 100 --state runs "${command[@]}" > out 2>&1 < /dev/null & run=$!
 until [[ -e nearly ]] || ! kill -0 $run; do sleep 0.02; done
 case $* in *drain*) tl drain 0 ;; *hold*) tl stop --member 0 ;; *) kill -TERM $run ;; esac
