@@ -95,6 +95,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 |---|---|
 | [queues](queues.md) | Tasks over a mirrored window, with no lock held across a round trip |
 | [mirrored-windows](mirrored-windows.md) | One server on three machines, placed by views |
+| [images-in-the-catalog](images-in-the-catalog.md) | Joining the path of mirrored windows to the folder with that of checkpoints |
 | [late-holders](late-holders.md) | Pings and a view, rather than commits on two of three |
 | [fenced-crashes](fenced-crashes.md) | No crash is known without the placements that saved writes rest on |
 | [checkpoints](checkpoints.md) | Who decides, where the copies are, and how changes are found |

@@ -10,6 +10,7 @@ import time
 
 import pytest
 
+from disk.conftest import for_kinds
 from harness.faults import Job
 from harness.process import eventually
 
@@ -36,6 +37,7 @@ def mount(folder):
         yield mount_it
 
 
+@for_kinds()
 def test_a_full_disk_spoils_nothing_and_fails_the_job_at_its_end(folder, mount):
     mount("-t", "tmpfs", "-o", "size=4m", "tmpfs")
     job = folder.session("bytes=400000")
@@ -55,6 +57,23 @@ def test_a_full_disk_spoils_nothing_and_fails_the_job_at_its_end(folder, mount):
     assert folder.steps() == {"a": 3}
 
 
+@for_kinds()
+def test_a_drop_that_the_disk_has_no_room_for_drops_nothing(folder, mount):
+    mount("-t", "tmpfs", "-o", "nr_inodes=60", "tmpfs")
+    job = folder.session()
+    assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
+    with contextlib.suppress(OSError):
+        for number in range(60):
+            (folder.path / f"filler{number}").touch()
+    assert job.ask("drop:a", "restore:a") == ["no_space", "1"]
+    if folder.kind == "queue":
+        assert job.ask("make:a") == ["task 0"]
+    job.kill()
+    for path in folder.path.glob("filler*"):
+        path.unlink()
+    assert folder.steps() == {"a": 1}
+
+
 def test_a_folder_that_is_not_shared_is_refused_before_any_rank_starts(folder, mount, network, mpi):
     net = network(2)
     options = ["--checkpoint-dir", folder.path, "--start-timeout", "3"]
@@ -69,9 +88,12 @@ def test_a_folder_that_is_not_shared_is_refused_before_any_rank_starts(folder, m
 
 
 @pytest.mark.parametrize("victim", range(4))
+@for_kinds()
 def test_a_sync_outlives_the_loss_of_any_machine(folder, victim):
     """Each machine is a group of one rank. One of them keeps the catalog."""
-    job = Job(folder.launcher, "disk/saver", "groups=4", "loop:m", **folder.settings(machines=4))
+    folder.queues = [f"m{group}" for group in range(4)]
+    words = folder.words("groups=4", "loop:m")
+    job = Job(folder.launcher, "disk/saver", *words, **folder.settings(machines=4))
     eventually(lambda: all(f"m{group} synced" in job.output for group in range(4)))
     job.strike("crash", victim)
     job.processes[0].wait_for("crashed")
@@ -142,6 +164,7 @@ def test_a_job_that_locks_for_reading_as_the_first_releases_did_keeps_the_folder
         assert "in use by job old" in folder.start("restore:a").wait(check=False).stderr
 
 
+@for_kinds("checkpoint", "window")
 def test_a_silent_job_loses_the_folder_in_time_and_its_writes_never_count(folder, network):
     job = folder.session(net=network(2), options=QUICK)
     assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
@@ -181,6 +204,7 @@ def test_a_job_that_is_held_up_while_it_takes_the_folder_keeps_it(folder, tmp_pa
     assert "sync:a -> ok" in first.wait().stdout and folder.steps() == {"a": 1}
 
 
+@for_kinds("checkpoint", "queue")
 def test_a_stuck_file_system_delays_only_the_calls_that_need_it(folder, tmp_path):
     gate = tmp_path / "stuck"
     settings = {"LD_PRELOAD": str(folder.launcher.program("preload/libstuck_sync.so"))}
@@ -197,4 +221,4 @@ def test_a_stuck_file_system_delays_only_the_calls_that_need_it(folder, tmp_path
     assert folder.steps() == {"a": 1} and "sync:a -> ok\n" not in job.output.partition("save:2")[2]
     gate.unlink()
     assert job.answer() == "ok" and folder.steps() == {"a": 3}
-    assert job.finish().stderr.count("tidelock:") == 1
+    assert job.finish().stderr.count("tidelock:") == (folder.kind != "queue")  # that it is new

@@ -10,10 +10,11 @@ from pathlib import Path
 
 import pytest
 
-from disk.conftest import results
+from disk.conftest import Folder, for_kinds, results
 from harness.process import eventually
 
 SAMPLE = Path(__file__).parent / "sample-1"
+CATALOGS = ("catalog-1", "catalog-2")
 SAMPLE_SHAPE = ["zeros=2097152", "bytes=300"]
 
 
@@ -29,6 +30,7 @@ def test_a_later_job_on_other_machines_restores_what_a_killed_one_synced(folder,
     assert folder.run(f"bytes={size + 1}", "restore:a") == ["size"]
 
 
+@for_kinds("checkpoint", "state", "window")
 def test_a_job_that_finalizes_writes_every_name(folder):
     names = ["/", "..", "catalog-1", "a b/\té", "x" * 63]
     folder.run(*(f"save:{step}:{name}" for step, name in enumerate(names)))
@@ -52,16 +54,21 @@ def test_sigterm_leaves_the_last_save_on_disk(folder, errors, everyone):
     assert folder.steps() == {"a": 2}
 
 
+@for_kinds()
 def test_a_drop_is_durable_and_covers_earlier_jobs(folder):
     folder.run("save:1:a", "save:2:b")
     job = folder.session()
     assert job.ask("drop:a", "restore:a", "drop:never") == ["ok", "missing", "ok"]
     job.kill()
     assert folder.run("restore:a", "restore:b", "drop:b") == ["missing", "2", "ok"]
+    if folder.kind == "window":
+        folder.run("drop:a")  # which the look has made again
     assert folder.files().keys() == {"catalog-1", "catalog-2"}
 
 
+@for_kinds()
 def test_no_synced_work_is_done_again_whenever_every_process_is_killed(folder):
+    folder.queues = ["m0", "m1"]
     pauses = random.Random(1)
     synced = {}
     for turn in range(12):
@@ -86,6 +93,7 @@ def test_files_follow_the_machines_and_old_ones_go(folder):
     assert all(name.startswith(("catalog-", "pack-3-")) for name in folder.files())
 
 
+@for_kinds("checkpoint", "window")
 def test_files_get_what_the_umask_allows(folder):
     folder.run("save:1:a", prefix=["sh", "-c", 'umask 027; exec "$@"', "sh"])
     for path in [folder.path, *folder.path.iterdir()]:
@@ -144,6 +152,34 @@ def test_a_restore_that_needs_a_damaged_pack_names_it_and_clears_nothing(folder,
 
 
 @pytest.mark.parametrize("harm", [cut_short, alter, Path.unlink])
+@for_kinds("window", "queue")
+def test_a_damaged_image_is_named_and_clears_nothing(folder, harm):
+    folder.run("save:1:a", "save:2:b")
+    (image,) = folder.path.glob(f"{folder.kind}-*-{b'a'.hex()}")
+    harm(image)
+    before = folder.files()
+    result = folder.start("restore:b", "restore:a").wait(check=False)
+    assert str(image) in result.stderr
+    expected = (1, ["2"]) if folder.kind == "queue" else (0, ["2", "lost"])
+    assert (result.returncode, results(result.stdout)) == expected
+    shown = folder.show()
+    assert shown.returncode == 1 and str(image) in shown.stderr
+    assert re.search(r'^"a" .* damaged\n"b" .* whole$', shown.stdout, re.MULTILINE)
+    assert folder.files() == before
+    assert folder.run("drop:a") == ["ok"] and folder.show().returncode == 0
+
+
+@for_kinds("window", "queue")
+def test_images_without_a_catalog_are_damage(folder):
+    folder.run("save:1:a")
+    for name in CATALOGS:
+        (folder.path / name).unlink()
+    before = folder.files()
+    assert folder.run("restore:a", "drop:a") == ["io", "io"]
+    assert folder.files() == before and folder.show().returncode == 1
+
+
+@pytest.mark.parametrize("harm", [cut_short, alter, Path.unlink])
 def test_one_copy_of_the_catalog_is_enough_and_none_is_an_error(folder, harm):
     folder.run("save:1:a")
     harm(folder.path / "catalog-1")
@@ -191,3 +227,23 @@ def test_the_sample_of_the_first_format_opens_whole(folder):
     expected = [*map(str, steps.values()), "missing"]
     assert folder.run(*SAMPLE_SHAPE, *restores, "save:8:new") == [*expected, "ok"]
     assert folder.steps() == {**steps, "new": 8}
+
+
+@pytest.mark.parametrize("sample", ["sample-2-images", "sample-3"])
+def test_the_samples_with_images_open_whole(mpi, folder, sample):
+    """Never make them anew. The first is of 0.6.0, and has a dropped window's file too."""
+    shutil.copytree(SAMPLE.with_name(sample), folder.path)
+    steps = {"checkpoint": {"save": 3}, "window": {"table": 5}, "queue": {"tasks": 2}}
+    for kind, expected in steps.items():
+        of_kind = Folder(mpi, folder.path, kind)
+        of_kind.queues = []
+        assert folder.show().returncode == 0
+        restores = [f"restore:{name}" for name in [*expected, "dropped"]]
+        assert of_kind.run(*restores, "drop:dropped") == [
+            *map(str, expected.values()),
+            "missing",
+            "ok",
+        ]
+    for image in folder.path.glob(f"window-*-{b'table'.hex()}"):
+        image.unlink()
+    assert str(image) in folder.show().stderr

@@ -9,9 +9,13 @@ from pathlib import Path
 
 import pytest
 
+from disk.conftest import for_kinds
 from harness.faults import Job
 from harness.process import eventually, state
 from launch.support import Tool
+
+# One that has recorded a task waits for the disk in MPI_Finalize, to drop its checkpoint.
+FINALIZE_AT_ONCE = ("checkpoint", "state", "window")
 
 
 @pytest.fixture
@@ -30,10 +34,11 @@ def stuck(mpi, gate):
 
 
 def hold_up_a_write(job, gate):
+    """That of a window begins only after 10 s, or as the job ends."""
     assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
     gate.touch()
     job.ask("save:2:a")
-    eventually(lambda: gate.stat().st_size > 0)
+    eventually(lambda: gate.stat().st_size > 0 or job.kind == "window")
 
 
 def test_a_job_may_be_suspended_while_it_waits_for_the_folder(folder):
@@ -47,11 +52,15 @@ def test_a_job_may_be_suspended_while_it_waits_for_the_folder(folder):
     assert "restore:a -> 1" in job.wait().stdout
 
 
+@for_kinds()
 def test_a_job_that_is_cut_short_says_that_a_save_is_not_on_disk(folder, gate, stuck):
     job = folder.session(env=stuck)
     hold_up_a_write(job, gate)
     os.kill(job.processes[0].pid, signal.SIGINT)
-    assert "before the last save" in job.processes[0].wait(check=False).stderr
+    assert (
+        f"before the last {'write' if folder.is_mirrored else 'save'}"
+        in job.processes[0].wait(check=False).stderr
+    )
     assert folder.steps() == {"a": 1}
 
 
@@ -65,6 +74,7 @@ def test_a_pack_over_the_limit_on_file_sizes_fails_only_the_sync(folder):
 
 
 @pytest.mark.parametrize("victim", range(3))
+@for_kinds(*FINALIZE_AT_ONCE)
 def test_a_job_that_has_finalized_writes_every_name_although_a_machine_crashes(
     folder, gate, stuck, victim
 ):
@@ -127,20 +137,22 @@ def test_a_job_fails_if_an_unwritten_save_is_lost_with_every_list_of_its_copies(
     assert folder.steps() == {"a": 1}
 
 
-@pytest.mark.parametrize("pattern", [None, "pack-*"])
-def test_a_sync_fails_once_the_folder_or_its_packs_are_deleted(folder, pattern):
+@pytest.mark.parametrize("all_of_it", [True, False])
+@for_kinds()
+def test_a_sync_fails_once_the_folder_or_its_packs_are_deleted(folder, all_of_it):
     job = folder.session()
     assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
-    if pattern is None:
+    if all_of_it:
         shutil.rmtree(folder.path)
     else:
-        for path in folder.path.glob(pattern):
+        for path in folder.path.glob(folder.data):
             path.unlink()
     assert job.ask("sync:a", "restore:a") == ["io", "1"]
     assert str(folder.path) in job.finish().stderr
 
 
 @pytest.mark.parametrize("successor", ["copy", "link"])
+@for_kinds()
 def test_a_job_whose_folder_is_replaced_fails_its_syncs_and_its_end(folder, tmp_path, successor):
     job = folder.session()
     assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
@@ -174,6 +186,7 @@ def in_memory():
         ("dropped", 0),
     ],
 )
+@for_kinds("checkpoint", "window", "queue")
 def test_a_job_fails_if_its_folder_loses_a_save_that_was_written(in_memory, folder, change, status):
     folder.path = in_memory / "saves"
     job = folder.session()
@@ -187,7 +200,7 @@ def test_a_job_fails_if_its_folder_loses_a_save_that_was_written(in_memory, fold
         shutil.copytree(old if change == "copied" else backup, folder.path, dirs_exist_ok=True)
     if change == "deleted":
         shutil.rmtree(folder.path)
-    for pattern in {"purged": ["pack-*"], "emptied": ["pack-*", "catalog-*"]}.get(change, []):
+    for pattern in {"purged": [folder.data], "emptied": [folder.data, "catalog-*"]}.get(change, []):
         for path in folder.path.glob(pattern):
             path.unlink()
     result = job.finish()
@@ -195,6 +208,7 @@ def test_a_job_fails_if_its_folder_loses_a_save_that_was_written(in_memory, fold
     assert ("no longer has the last save" in result.stderr) == (status == 1)
 
 
+@for_kinds()
 def test_a_job_keeps_a_folder_to_which_its_path_no_longer_leads(folder, tmp_path):
     """As when the directory that it was started in is renamed."""
     job = folder.session()
@@ -234,6 +248,7 @@ def test_sigterm_ends_the_wait_for_a_silent_job_as_it_ends_a_job(folder):
     assert folder.files() == before
 
 
+@for_kinds(*FINALIZE_AT_ONCE)
 def test_machines_that_retire_during_the_last_writes_fail_no_job(mpi, folder, gate, stuck):
     job = folder.session(env=stuck, ranks=6, machines=6)
     for machine in (1, 2, 3):
@@ -253,6 +268,7 @@ def test_losing_a_quarter_of_the_machines_during_the_last_writes_fails_no_job(
     outlive_during_the_last_writes(folder, gate, stuck, [(first + i) % 12 for i in range(3)])
 
 
+@for_kinds("checkpoint", "window")
 def test_scattered_losses_during_the_last_writes_fail_no_job(folder, gate, stuck):
     outlive_during_the_last_writes(folder, gate, stuck, [1, 5, 9])
 
@@ -271,6 +287,7 @@ def outlive_during_the_last_writes(folder, gate, stuck, lost):
 
 
 @pytest.mark.parametrize("errors", ["return", "fatal"])
+@for_kinds("checkpoint", "window")
 def test_the_time_limit_leaves_the_last_save_on_disk(folder, gate, stuck, errors):
     job = folder.session(f"errors={errors}", env=stuck, options=["--timeout", 10])
     hold_up_a_write(job, gate)
@@ -280,3 +297,27 @@ def test_the_time_limit_leaves_the_last_save_on_disk(folder, gate, stuck, errors
     gate.unlink()
     assert job.processes[0].wait(check=False).returncode == 124
     assert folder.steps() == {"a": 2}
+
+
+@for_kinds()
+def test_ranks_that_drop_one_name_together_all_succeed(folder, gate, stuck):
+    """The disk holds them up until each has had time to begin."""
+    job = folder.session(env=stuck, ranks=8, machines=4)
+    assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
+    gate.touch()
+    job.tell("all_drop:a")
+    eventually(lambda: gate.stat().st_size > 0)
+    time.sleep(0.5)
+    gate.unlink()
+    assert job.answer() == "ok" and job.finish().returncode == 0
+    assert folder.steps() == {}
+
+
+@for_kinds("window", "queue")
+def test_an_image_that_a_sync_finds_missing_is_written_again(folder):
+    job = folder.session()
+    assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
+    for path in folder.path.glob(f"{folder.kind}-*-{b'a'.hex()}"):
+        path.unlink()
+    assert job.ask("sync:a") == ["io"]
+    assert job.finish().returncode == 0 and folder.steps() == {"a": 1}

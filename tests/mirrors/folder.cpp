@@ -181,3 +181,42 @@ CASE(a_damaged_image_is_never_taken_for_zeros) {
   CHECK_CLASS(try_open("shared"), MPIX_ERR_PROC_FAILED);
   CHECK_MPI(try_open("another"));
 }
+
+// No holder outlives another, so none can hand the window on.
+CASE(a_window_is_lost_before_its_image) {
+  Mirror window;
+  const std::vector<int> holders = await_holders(3);
+  meet("placed the window");
+  if (me != all_but(holders)[0]) return void(await("lost"));
+  CHECK_MPI(window.write_epoch(0, 1, 5));
+  for (const char* kind : {"freeze", "crash"}) {
+    for (const int holder : holders) inject(holder, kind);
+  }
+  CHECK_CLASS(window.write_epoch(0, 1, 6), MPIX_ERR_PROC_FAILED);
+  if (number("drops", 0) != 0) CHECK_MPI(MPIX_Checkpoint_drop("shared"));
+  cue("lost");
+}
+
+// The catalog takes the drop only once its caller's machine has crashed.
+CASE(a_drop_is_finished_without_its_caller) {
+  Mirror window;
+  const int caller = all_but(await_holders(3)).back();
+  const std::string gate = option("gate", "");
+  CHECK_MPI(MPIX_Checkpoint_sync("shared"));
+  meet("synced the window");
+  if (me == caller) {
+    std::ofstream(gate).close();
+    cue("closed the gate");
+    CHECK_MPI(MPIX_Checkpoint_drop("shared"));
+  } else if (me == 0) {
+    await("closed the gate");
+    poll_until("the drop", [&] { return std::filesystem::file_size(gate) > 0; });
+    inject(caller, "crash");
+    std::filesystem::remove(gate);
+    Cell found = 0;
+    poll_until("the window's end", [&] { return window.read_epoch(0, 1, &found) != MPI_SUCCESS; });
+    CHECK_CLASS(MPIX_Checkpoint_sync("shared"), MPIX_ERR_NO_CHECKPOINT);
+    cue("dropped");
+  }
+  await("dropped");
+}

@@ -78,3 +78,19 @@ def test_the_sample_of_version_1_opens(mpi, job, folder):
     (window,) = listing(mpi, folder)["windows"]
     expected = {"name": "shared", "is_queue": False, "bytes": 4096, "reports": 2, "whole": True}
     assert window.items() >= expected.items()
+
+
+@each("drops", [0, 1])
+def test_a_window_that_is_lost_fails_the_job_unless_it_is_dropped(job, drops):
+    result = job(
+        "a_window_is_lost_before_its_image", 1, ranks=8, machines=8, drops=drops, check=False
+    )
+    assert result.returncode == 1 - drops, result
+    assert ("could not be written" in result.stderr) == (drops == 0)
+
+
+def test_a_drop_is_finished_without_its_caller(mpi, job, tmp_path, monkeypatch):
+    gate = tmp_path / "stuck"
+    monkeypatch.setenv("LD_PRELOAD", str(mpi.program("preload/libstuck_sync.so")), prepend=":")
+    monkeypatch.setenv("STUCK_WHILE", str(gate))
+    job("a_drop_is_finished_without_its_caller", 1, ranks=5, machines=5, gate=gate)

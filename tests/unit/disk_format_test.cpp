@@ -298,6 +298,80 @@ TEST(DiskFormat, KeepsTheLastSavesThroughAPowerCutAtAnyStep) {
   }
 }
 
+using Images = std::map<std::string, Data>;
+
+Images read_images(Files& files) {
+  Images all;
+  for (const auto& [name, image] : read_contents(files).catalog.value_or(Catalog{}).images) {
+    if (!image.is_drop()) all[name] = read_whole(files, image.id.file());
+  }
+  return all;
+}
+
+// Its one byte is its serial number.
+ListedImage write_image(Files& files, const ImageId& id) {
+  const auto file = files.create(id.file());
+  file->append(Data{std::byte(id.serial)});
+  file->sync();
+  files.sync_names();
+  return {id, 1};
+}
+
+// The folder begins as 0.6.0 left it: no catalog lists its images, and a mark hides one of them.
+TEST(DiskFormat, KeepsTheOldOrTheNewImagesThroughAPowerCutAtAnyStep) {
+  constexpr auto kPlain = wire::MirrorUse::kPlain;
+  for (int seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    ModelFiles files;
+    std::mt19937_64 random(seed);
+    Author(files, 0).writer.open();
+    for (const ImageId& id :
+         {ImageId{"a", 1, 1, 7, kPlain}, {"b", 1, 1, 8, kPlain}, {"b", 1, 2, 9}})
+      write_image(files, id);
+    Images before{{"a", {std::byte{7}}}};
+    Images after = before;
+    files.on_operation = [&](const std::string&) {
+      ModelFiles left = files.after_power_cut(random);
+      const Images found = read_images(left);
+      ASSERT_TRUE(found == before || found == after);
+    };
+    for (int job = 0; job < 2; ++job) {
+      Author author(files, random());
+      author.writer.commit({});
+      for (std::uint64_t serial = 1; serial < 6; ++serial, before = after) {
+        const std::string name(1, static_cast<char>('a' + random() % 3));
+        const std::uint32_t number = author.tenure.job;
+        Catalog next = *author.writer.catalog();
+        const bool drops = random() % 3 == 0;
+        next.add(drops ? ListedImage{ImageId::drop(name, number, serial)}
+                       : write_image(files, {name, number, serial, serial, kPlain}));
+        next.add(write_image(files, {name, number, serial, 0, kPlain}));  // from a former host
+        drops ? void(after.erase(name)) : void(after[name] = {std::byte(serial)});
+        author.writer.commit_to(next, {});
+        std::set<ImageId> spent;
+        author.writer.sweep_images(spent);
+      }
+    }
+    files.on_operation = nullptr;
+    ASSERT_TRUE(read_images(files) == after);
+    ASSERT_EQ(files.list().size(), after.size() + 3);  // with the catalogs and their subfolder
+  }
+}
+
+TEST(DiskFormat, ShowsTheCatalogToATenureThatHasNoRoomToBegin) {
+  ModelFiles files;
+  Author first(files, 1);
+  fill(first, 2, 60);
+  files.on_operation = [](const std::string& name) {
+    if (name == "writer-1-1") throw FileError(name, ENOSPC);
+  };
+  CatalogWriter successor(files, {1, 1});
+  EXPECT_THROW(successor.open(), FileError);
+  EXPECT_TRUE(successor.look_from_outside() == *first.writer.catalog());
+  files.make_folder("writer-2-0");
+  EXPECT_FALSE(successor.look_from_outside());
+}
+
 TEST(DiskFormat, PushesNoSaveOutForOneThatIsWrittenAgain) {
   const Name name = Name::of("a");
   Catalog catalog;

@@ -95,6 +95,21 @@ void make_folders(const std::filesystem::path& path) {
   engine::Folder(path.parent_path()).sync_names();
 }
 
+void await_owners(const Plan& plan, engine::Folder& folder, const Strings& names, const Say& say) {
+  for (const std::string& name : names) {
+    if (number_in(name) != 0) await_end_of_owner(plan, folder, name, number_in(name), say);
+  }
+}
+
+// A job may be given the checkpoint folder of an ensemble, whose runs claim the one above it.
+std::optional<std::filesystem::path> twin_of_claimed_path(const Plan& plan) {
+  const std::filesystem::path path = std::filesystem::canonical(claimed_path(plan));
+  if (plan.is_ensemble() && is_directory(path / kCheckpointFiles)) return path / kCheckpointFiles;
+  if (path.filename() == kCheckpointFiles && path.parent_path().filename() == kRunFiles)
+    return path.parent_path();
+  return std::nullopt;
+}
+
 }  // namespace
 
 void begin_folder_claim(const Plan& plan) try {
@@ -166,8 +181,10 @@ FolderClaim::FolderClaim(const Plan& plan, MachineId self, const Say& say, const
 void FolderClaim::take(const Say& say, const Use& use) {
   const std::uint32_t job = use.draw_number(*folder_);
   const Strings names = folder_->list();
-  for (const std::string& name : names) {
-    if (number_in(name) != 0) await_end_of_owner(plan_, *folder_, name, number_in(name), say);
+  await_owners(plan_, *folder_, names, say);
+  if (const auto path = twin_of_claimed_path(plan_)) {
+    engine::Folder twin(*path);
+    await_owners(plan_, twin, twin.list(), say);
   }
   const std::string token = token_of(plan_, run_.value());
   const std::string draft = "starting-" + token;

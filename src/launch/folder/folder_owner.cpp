@@ -12,6 +12,7 @@
 #include "base/clock.hpp"
 #include "base/format.hpp"
 #include "engine/engine.hpp"
+#include "launch/ensemble/state_folder.hpp"
 #include "launch/link/cipher.hpp"
 #include "launch/link/json.hpp"
 #include "launch/system/mounts.hpp"
@@ -198,9 +199,10 @@ std::optional<Time> date_of_run(const engine::Folder& folder, std::uint32_t run)
   return std::nullopt;
 }
 
-std::optional<Time> last_sign(const Plan& plan, const engine::Folder& folder,
-                              const std::string& name, std::uint32_t number) {
-  return plan.is_ensemble() ? date_of_run(folder, number) : date_of(folder, name);
+std::optional<Time> last_sign(const engine::Folder& folder, const std::string& name,
+                              std::uint32_t number) {
+  const bool is_ensembles = folder.path_of("").ends_with(std::string("/") + kRunFiles);
+  return is_ensembles ? date_of_run(folder, number) : date_of(folder, name);
 }
 
 // A job's leader writes to the folder for as long as it has a majority. No firewall hides that.
@@ -271,7 +273,7 @@ bool shows_living_owner(const Plan& plan, engine::Folder& folder, const std::str
   if (sign_from_lock({}, folder, name) == Sign::kAlive) return true;
   WriteWatch writes;
   for (Time waited{}; waited < kTimeToLoseLead + kTimeToConfirm; waited += kLook / 10) {
-    writes.look([&] { return last_sign(plan, folder, name, number); });
+    writes.look([&] { return last_sign(folder, name, number); });
     if (writes.wrote_before != Time{}) return true;
     std::this_thread::sleep_for(kLook / 10);
   }
@@ -291,7 +293,7 @@ void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::str
         owner->addresses.empty() ? lock : sign_from_ports(*owner, plan, lock == Sign::kAlive);
     if (sign >= Sign::kFewAlive && is_unlocked_everywhere(*owner, folder, name)) sign = Sign::kDead;
     const Time now = read_clock();
-    writes.look([&] { return last_sign(plan, folder, name, number); });
+    writes.look([&] { return last_sign(folder, name, number); });
     alive_at = sign == Sign::kAlive ? now : std::max(alive_at, writes.wrote_before);
     // A firewall can refuse a connection just as a host without the engine does.
     const bool may_write = lock != Sign::kDead && now - alive_at < kTimeToConfirm;

@@ -61,15 +61,9 @@ void note_use(const Name& name) {
   if (port::is_in_ensemble()) used_as_member.insert(name);
 }
 
-std::uint64_t last_dropped(std::string_view window) {
-  const MirrorCall latest(MirrorCall::Task::kPeek, window);
-  const bool is_there = latest.await() == MirrorCall::Outcome::kDone;
-  return latest.has_target() ? latest.target() - (is_there ? 1 : 0) : 0;
-}
-
 std::uint64_t last_dropped_owner(const Name& name) {
   const auto owner = protocol::queue::owner_of(name.text());
-  return owner && !owner->queue.empty() ? last_dropped(owner->queue) : 0;
+  return owner && !owner->queue.empty() ? rma::last_dropped(owner->queue) : 0;
 }
 
 void drop(const Name& name) {
@@ -90,7 +84,10 @@ void sync(const Name& name) {
   if (outcome != Outcome::kMissing) check(outcome, name);
   if (outcome != Outcome::kMissing && !port::is_in_ensemble()) return;
   const MirrorCall of_window(MirrorCall::Task::kSync, name.text());
-  of_window.await() == MirrorCall::Outcome::kMissing ? check(outcome, name) : of_window.check();
+  const MirrorCall::Outcome found = of_window.await();
+  const bool was_dropped = found == MirrorCall::Outcome::kLost && of_window.has_target() &&
+                           rma::last_dropped(name.text()) >= of_window.target();
+  found == MirrorCall::Outcome::kMissing || was_dropped ? check(outcome, name) : of_window.check();
 }
 
 }  // namespace tidelock::mpi::checkpoint

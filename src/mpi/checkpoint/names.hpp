@@ -7,8 +7,6 @@ namespace tidelock::mpi::checkpoint {
 
 // Whether the job has a mirrored window of that name.
 bool is_window(const Name& name);
-// The job has no window or queue of that name up to this number any more.
-std::uint64_t last_dropped(std::string_view window);
 // If the name has the form of a task's: no queue up to this number has that task any more.
 std::uint64_t last_dropped_owner(const Name& name);
 

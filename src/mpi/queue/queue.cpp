@@ -86,7 +86,7 @@ void Queue::end_task(const Group& with) {
 
 bool Queue::is_gone(Rank number) const {
   if (connection_ && this->number() == number) return false;  // or its next use will tell
-  return checkpoint::last_dropped(name_) >= number;
+  return rma::last_dropped(name_) >= number;
 }
 
 void Queue::note_taken(const Taken& taken, GroupPtr by) {
@@ -141,7 +141,7 @@ checkpoint::TaskRight Queue::right_to(std::string_view name, bool is_save, bool 
     return {.queue = queue.held_from};
   }
   if (!is_save) return {};
-  if (queue.has_given_up(owner->task) && checkpoint::last_dropped(queue.name_) < queue.held_from)
+  if (queue.has_given_up(owner->task) && rma::last_dropped(queue.name_) < queue.held_from)
     return {.is_stale = true};
   checkpoint::TaskRight right;
   const auto announce = [&](Client& client) {

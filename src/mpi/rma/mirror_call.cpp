@@ -88,4 +88,10 @@ void MirrorCall::check() const {
   }
 }
 
+std::uint64_t last_dropped(std::string_view window) {
+  const MirrorCall latest(MirrorCall::Task::kPeek, window);
+  const bool is_there = latest.await() == MirrorCall::Outcome::kDone;
+  return latest.has_target() ? latest.target() - (is_there ? 1 : 0) : 0;
+}
+
 }  // namespace tidelock::mpi::rma

@@ -43,4 +43,7 @@ class MirrorCall {
   std::vector<std::int64_t> listed_;
 };
 
+// No window of that name up to this number is there any more.
+std::uint64_t last_dropped(std::string_view window);
+
 }  // namespace tidelock::mpi::rma

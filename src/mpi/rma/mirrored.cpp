@@ -1,5 +1,7 @@
 #include "mpi/rma/mirrored.hpp"
 
+#include <mpi-ext.h>
+
 #include "mpi/binding/api.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/lock_standing.hpp"
@@ -41,7 +43,12 @@ MPI_Win open_mirrored(std::string_view name, std::int64_t size, int unit, const 
   window->unit = unit;
   window->name = name;
   window->comm = std::make_shared<Comm>(fresh_contexts(1), comm_of(MPI_COMM_SELF).group);
-  window->size = ask_geometry(window->access(0), wire::Mode::kShared, size).size;
+  try {
+    window->size = ask_geometry(window->access(0), wire::Mode::kShared, size).size;
+  } catch (const Error& error) {
+    if (error.error_class() != MPIX_ERR_PROC_FAILED || last_dropped(name) < *window->mirror) throw;
+    return open_mirrored(name, size, unit, hints, use, task);  // it has just been dropped
+  }
   window->extremes = {window->size, unit, window->size, unit};
   // With one target, locks cannot deadlock. So its intent concerns only this rank's own threads.
   window->intent.emplace(window->comm->context, *window->comm->group);

@@ -74,13 +74,15 @@ struct Cataloguer::Books {
     // A drop that is said to have failed may have got as far as the renaming.
     if (outcome != Outcome::kDone && writer.catalog() != nullptr)
       batch.attempt([&] { writer.commit({}); });
-    const disk::Catalog* catalog = writer.catalog();
+    // A restore needs no room on the disk.
+    const auto seen = writer.catalog() == nullptr ? writer.look_from_outside() : std::nullopt;
+    const disk::Catalog* catalog = seen ? &*seen : writer.catalog();
     disk::PackCheck packs(files);
     for (Item& item : batch.items) {
       const bool is_check = item.outcome == Outcome::kDone && !item.entry &&
                             item.request.verb == Request::Verb::kCheck;
-      if (item.outcome == Outcome::kDone || catalog == nullptr) item.outcome = outcome;
-      item.entry = listed(item.name);
+      if (item.outcome == Outcome::kDone || writer.catalog() == nullptr) item.outcome = outcome;
+      item.entry = listed(catalog, item.name);
       if (is_check) check(packs, item, batch);
     }
     for (ImageItem& item : batch.images) conclude(item, outcome, batch);
@@ -107,8 +109,7 @@ struct Cataloguer::Books {
     });
   }
 
-  std::optional<disk::Entry> listed(const Name& name) const {
-    const disk::Catalog* catalog = writer.catalog();
+  std::optional<disk::Entry> listed(const disk::Catalog* catalog, const Name& name) const {
     const disk::Entry* entry =
         catalog == nullptr ? nullptr : catalog->to_restore(name, job, shared.restore_before);
     return entry == nullptr ? std::nullopt : std::optional(*entry);
@@ -123,7 +124,7 @@ struct Cataloguer::Books {
       if (!item.entry && item.request.verb != Request::Verb::kDrop) continue;
       // An expelled registrar may not know that its successor has saved.
       const SaveId date = item.entry ? item.entry->save : SaveId{job, item.request.serial};
-      if (const auto last = listed(item.name); last && last->save > date)
+      if (const auto last = listed(writer.catalog(), item.name); last && last->save > date)
         item.outcome = Outcome::kFileError;
       check(before, item, batch);
       if (item.outcome == Outcome::kDone) changing.push_back(&item);
@@ -139,7 +140,10 @@ struct Cataloguer::Books {
         if (item.outcome == Outcome::kDone && item.request.verb >= ImageRequest::Verb::kAdd)
           next.add(item.image);
       }
-      writer.commit_to(std::move(next), changes);
+      writer.commit_to(std::move(next), changes,
+                       std::ranges::any_of(batch.images, [](const ImageItem& item) {
+                         return item.request.verb == ImageRequest::Verb::kTry;
+                       }));
     };
     commit_changes();
     disk::PackCheck after(files);
@@ -173,7 +177,7 @@ struct Cataloguer::Books {
   // Names share packs, so the registrars of others must hear of it too.
   void add_damaged(const disk::Catalog& catalog, disk::PackCheck& packs, Batch& batch) const {
     for (const auto& [name, saves] : catalog.entries) {
-      Item item{name, {.serial = Reply::kUnasked}, listed(name)};
+      Item item{name, {.serial = Reply::kUnasked}, listed(&catalog, name)};
       check(packs, item, batch);
       if (item.outcome != Outcome::kDone) batch.items.push_back(std::move(item));
     }

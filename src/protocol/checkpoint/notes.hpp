@@ -417,6 +417,7 @@ struct ImageRequest {
   enum class Verb : std::uint32_t {
     kCheck,  // that the folder has this image or a later one. Serial 0 stands for an earlier job's
     kLook,   // only for a drop
+    kTry,    // whether the catalog can be replaced
     kAdd,    // its file is written
     kDrop,
   };

@@ -101,12 +101,15 @@ void CatalogWriter::open() {
     has_unread_copy_ = error.code() != FileError::kDamaged && error.code() != ENOENT;
   }
   catalog_ = std::move(contents.catalog);
-  // This job's images count only once they are listed.
-  std::erase_if(catalog_->images, [this](const auto& each) {
-    return !catalog_->lists_images && each.second.id.job == tenure_.job;
-  });
   if (contents.in_both) stored_ = encode(*catalog_);
   listed_ = std::move(contents.packs);
+}
+
+std::optional<Catalog> CatalogWriter::look_from_outside() try {
+  earlier_tenures();
+  return read_catalog(files_);
+} catch (const FileError&) {
+  return std::nullopt;
 }
 
 void CatalogWriter::commit(const std::vector<Change>& changes) {
@@ -114,7 +117,7 @@ void CatalogWriter::commit(const std::vector<Change>& changes) {
   commit_to(*catalog_, changes);
 }
 
-void CatalogWriter::commit_to(Catalog next, const std::vector<Change>& changes) {
+void CatalogWriter::commit_to(Catalog next, const std::vector<Change>& changes, bool is_forced) {
   earlier_tenures();
   next.serial = catalog_->serial;
   for (const auto& [name, entry] : changes) {
@@ -126,7 +129,7 @@ void CatalogWriter::commit_to(Catalog next, const std::vector<Change>& changes) 
     }
   }
   next.lists_images |= !next.images.empty();
-  if (next == *catalog_ && is_stored()) return;
+  if (!is_forced && next == *catalog_ && is_stored()) return;
   std::erase_if(next.images, [this](const auto& each) {
     return each.second.is_drop() && each.second.id.job < tenure_.job;
   });

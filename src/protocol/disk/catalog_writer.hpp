@@ -44,7 +44,8 @@ class CatalogWriter {
   void commit(const std::vector<Change>& changes);
   // The same, but it makes the changes to `next`. That was catalog() since the last sweep, but for
   // any images that have been added.
-  void commit_to(Catalog next, const std::vector<Change>& changes);
+  // With `is_forced` it writes even a catalog that is unchanged.
+  void commit_to(Catalog next, const std::vector<Change>& changes, bool is_forced = false);
   // Deletes the packs that no catalog lists or will. Of those that this tenure's machines wrote, it
   // deletes only what `is_spent`.
   void sweep(const std::function<bool(const PackId&)>& is_spent);
@@ -55,6 +56,9 @@ class CatalogWriter {
   const Catalog* catalog() const {
     return right_ == Right::kHeld && catalog_ ? &*catalog_ : nullptr;
   }
+  // What the folder has, for a tenure that has failed to open it, as on a full disk. An earlier one
+  // may yet add to that. None if it cannot be known.
+  std::optional<Catalog> look_from_outside();
   Right right() const { return right_; }
   // What was wrong with a copy of the catalog that the other has made up for.
   std::vector<std::string> take_warnings() { return std::exchange(warnings_, {}); }

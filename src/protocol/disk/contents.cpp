@@ -29,9 +29,9 @@ bool has_saves(Files& files, const Catalog& catalog, const JobsSaves& saves) try
 Contents read_contents(Files& files) {
   // Before the copies are read, since a folder's first pack or image comes after both.
   const std::vector<std::string> names = files.list();
-  const std::vector<ImageId> images = images_among(names);
-  const auto is_pack = [](const std::string& name) { return pack_named(name).has_value(); };
-  const bool is_used = !images.empty() || std::ranges::any_of(names, is_pack);
+  const bool is_used = std::ranges::any_of(names, [](const std::string& name) {
+    return pack_named(name) || ImageId::of(name).value_or(ImageId{}).use;
+  });
   Contents contents;
   for (const char* name : kCatalogNames) {
     try {
@@ -54,7 +54,7 @@ Contents read_contents(Files& files) {
     }
   }
   if (contents.catalog && !contents.catalog->lists_images) {
-    for (const ImageId& image : images) contents.catalog->add({image});
+    for (const ImageId& image : unlisted_images(names)) contents.catalog->add({image});
   }
   // The job that began the folder may have been killed before it had made both.
   if (contents.catalog ? contents.catalog->serial == Catalog::kFirstSerial : !is_used) {

@@ -37,10 +37,11 @@ std::optional<ImageId> ImageId::of(std::string_view file) try {
   return std::nullopt;
 }
 
-std::vector<ImageId> images_among(const std::vector<std::string>& files) {
+std::vector<ImageId> unlisted_images(const std::vector<std::string>& files) {
   std::map<std::string, ImageId> latest;
   for (const std::string& file : files) {
-    if (const auto id = ImageId::of(file)) latest[id->name] = std::max(latest[id->name], *id);
+    if (const auto id = ImageId::of(file); id && id->window < ImageId::kFirstWindow)
+      latest[id->name] = std::max(latest[id->name], *id);
   }
   std::vector<ImageId> images;
   for (const auto& [name, id] : latest) {

@@ -59,6 +59,10 @@ bool Mirrors::serve(Call& call) {
     return false;
   } else if (task == MirrorTask::kListTasks && exists) {
     list_tasks(call, MirrorUse{window->placement.use});
+  } else if (exists && window->placement.fate == Fate::kUnreadable && task <= MirrorTask::kFind &&
+             call.asked.accepts(MirrorUse{window->placement.use})) {
+    call.wish = {name, next, Fate::kRead, window->placement.use};  // the trouble may have passed
+    return false;
   } else if (exists) {
     open(call, *window);
   } else if (task == MirrorTask::kAwait) {
@@ -144,10 +148,23 @@ void Mirrors::list_folder() {
       });
 }
 
-// The catalog tells, since a queue's image may be damaged, or older than its tasks' checkpoints.
+// It begins a queue's drop, which cannot reopen what it has closed. So a folder that takes no new
+// catalog must stop it here.
 void Mirrors::list_tasks(const Call& call, MirrorUse use) {
   if (use != MirrorUse::kQueue) return answer(call, MirrorOutcome::kMissing);
   if (!host_.has_folder()) return answer(call, MirrorOutcome::kDone);
+  host_.ask_cataloguer(call.asked.name.text(), {.verb = ImageRequest::Verb::kTry},
+                       [=, this](const ImageReply& reply) {
+                         if (reply.outcome == checkpoint::Outcome::kAbandoned)
+                           return list_tasks(call, use);
+                         reply.outcome == checkpoint::Outcome::kDone
+                             ? list_stored_tasks(call)
+                             : answer(call, outcome_of(reply.outcome));
+                       });
+}
+
+// The catalog tells, since a queue's image may be damaged, or older than its tasks' checkpoints.
+void Mirrors::list_stored_tasks(const Call& call) {
   const auto tasks = std::make_shared<std::vector<queue::Task>>();
   host_.on_disk(
       [=](const Folder& folder) {

@@ -19,7 +19,7 @@ using DiskResult = std::function<void(const disk::FileError* error)>;  // which 
 using CatalogResult = std::function<void(const ImageReply&)>;
 
 // Zero stands for a window of an earlier job that this one has not opened.
-constexpr std::uint64_t number_in_catalog(Id id) { return std::uint64_t{id} + 1; }
+constexpr std::uint64_t number_in_catalog(Id id) { return ImageId::kFirstWindow + id; }
 
 wire::MirrorOutcome outcome_of(checkpoint::Outcome of_disk);
 wire::MirrorOutcome outcome_of(const disk::FileError& error);

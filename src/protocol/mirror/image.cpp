@@ -71,7 +71,7 @@ bool take_extent(Bytes& rest, Image& image) {
 
 void append(Buffer& file, Bytes bytes) { std::ranges::copy(bytes, file.extend(bytes.size())); }
 
-// A catalog of an earlier version takes any image for listed, so none may be seen half written.
+// Under its own name a file is always whole, for those who must salvage a folder.
 void put_in_place(const Folder& folder, const ImageId& id, Bytes contents) {
   disk::Files& files = folder.files;
   const std::string draft = formatted("{}{}", disk::kDraftPrefix, id.file());

@@ -150,14 +150,20 @@ void Mirrors::note_standing(Window& window) {
   if (window.placement.fate == Placement::Fate::kLost) {
     now = {true, true, machines_.is_lowest_live(self_)};
   } else if (window.copy && window.copy->replica.is_unwritten()) {
-    now = {.is_unwritten = true, .is_told_here = window.copy->replica.is_host()};
+    const std::vector<MachineId>& holders = window.placement.holders;
+    const auto speaker = std::ranges::find_if(holders, [this](MachineId id) {
+      return id == self_ || machines_.state(id) == MachineState::kLive;
+    });
+    now = {true, is_out_, speaker != holders.end() && *speaker == self_};
     const WindowState& state = window.copy->state;
     if (const Time since = state.unwritten_since(); since != window.unwritten_since.first)
       window.unwritten_since = {since, around_.now - (state.time() - since)};
-  } else {
+  } else if (window.copy && window.copy->state.has_given_up()) {
+    now = {true, true, false};  // its host has said so
+  } else if (!is_out_) {
     now.is_unwritten = window.is_held() && are_holders_gone(window);  // until a placement says more
   }
-  if (is_out_) now = {};
+  if (is_final(machines_.state(self_))) now = {};
   if (std::exchange(window.standing, now) == now) return;
   if (!now.is_unwritten) return host_.unwritten().clear(&window);
   host_.unwritten().note(&window, {.name = window.placement.name,

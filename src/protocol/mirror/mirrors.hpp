@@ -124,6 +124,7 @@ class Mirrors final : Post {
   wire::MirrorOutcome report(const disk::FileError& error);
   void list_folder();
   void list_tasks(const Call& call, wire::MirrorUse use);
+  void list_stored_tasks(const Call& call);
   bool drop_on_disk(Call& call, const Window* window);
   void ask_for_drop(const std::string& name, std::uint64_t number);
   void send_wishes();

@@ -26,7 +26,8 @@ void Mirrors::health_changed(MachineId machine, const MachineHealth& health) {
 void Mirrors::placed(const Placement& placement, std::uint32_t view) {
   Window* window = find(placement.name);
   if (window != nullptr && placement.version <= window->placement.version) return;
-  if (window == nullptr || window->placement.fate == Fate::kDropped) {
+  if (window == nullptr || window->placement.fate == Fate::kDropped ||
+      (window->placement.fate == Fate::kUnreadable && placement.fate == Fate::kRead)) {
     const auto id = static_cast<Id>(windows_.size());
     const bool may_be_stale = window != nullptr ? window->may_be_stale : has_lost_placements_;
     window = &windows_.emplace_back(Window{.id = id, .may_be_stale = may_be_stale});

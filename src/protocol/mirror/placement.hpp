@@ -16,7 +16,7 @@ struct Placement {
     kHeld,
     kRead,  // is held, and begins as an earlier job left it
     kLost,
-    kUnreadable,  // is lost, because what an earlier job left cannot be read
+    kUnreadable,  // what an earlier job left could not be read, until kRead tries again
     kDropped,
   };
 

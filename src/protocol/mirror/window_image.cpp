@@ -65,7 +65,8 @@ void WindowState::load_image() {
 
 void WindowState::note_written(const Written& written) {
   if (written.effect == Written::Effect::kUndoes) note_change();
-  if (written.effect == Written::Effect::kSettles) {
+  if (written.effect == Written::Effect::kSettles || written.effect == Written::Effect::kGivesUp) {
+    has_given_up_ = written.effect == Written::Effect::kGivesUp;
     if (std::exchange(changes_written_, written.changes) != written.changes)
       unwritten_since_ = written.time;
     last_image_ = written.serial;

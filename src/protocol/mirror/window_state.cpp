@@ -180,7 +180,7 @@ void WindowState::renew() {
 
 void WindowState::archive(Archive& io) {
   io(time_, answered_, deliveries_, storage_, changes_, changes_written_, unwritten_since_,
-     last_image_);
+     last_image_, has_given_up_);
   io.array(incoming_);
   io.array(syncs_);
   io.map(users_, [&](User& user) { io(user); });

@@ -39,7 +39,8 @@ struct Entry {
 struct Written {
   enum class Effect : std::uint64_t {
     kNone,
-    kSettles,  // those changes need no other attempt
+    kSettles,  // those changes are on disk
+    kGivesUp,  // they get no other attempt
     kUndoes,   // the last image may be gone
   };
 
@@ -101,6 +102,7 @@ class WindowState final : public Replica::State, Server::Host {
   bool awaits_image() const { return storage_.awaits_image; }
   std::uint64_t changes() const { return changes_; }
   bool is_unwritten() const override { return storage_.has_folder && changes_ != changes_written_; }
+  bool has_given_up() const { return has_given_up_; }
   Time unwritten_since() const { return unwritten_since_; }
   std::uint64_t last_image() const { return last_image_; }  // its serial; 0 for an earlier job's
   std::uint32_t syncs() const { return static_cast<std::uint32_t>(syncs_.size()); }  // that wait
@@ -158,6 +160,7 @@ class WindowState final : public Replica::State, Server::Host {
   std::uint64_t changes_written_ = 0;
   Time unwritten_since_{};
   std::uint64_t last_image_ = 0;
+  bool has_given_up_ = false;
   std::vector<Sync> syncs_;
   Undo undo_;  // no answer depends on it, so a snapshot leaves it out
 

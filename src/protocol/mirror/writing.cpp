@@ -85,12 +85,13 @@ void Sequencer::look_for_drop() {
 // The last write of a job is not tried again, and fails the job.
 void Sequencer::end_write(MirrorOutcome outcome) {
   has_failed_to_write_ = outcome != MirrorOutcome::kDone;
-  const bool gives_up = has_failed_to_write_ && write_->is_last && state_.is_unwritten();
-  if (gives_up) {
+  if (!has_failed_to_write_) {
+    write_->covers.effect = Written::Effect::kSettles;
+  } else if (write_->is_last && state_.is_unwritten()) {
+    write_->covers.effect = Written::Effect::kGivesUp;
     around_.host.checkpoint_event(
         {.name = name_, .left_unwritten = true, .holders = std::vector<MachineId>()});
   }
-  if (!has_failed_to_write_ || gives_up) write_->covers.effect = Written::Effect::kSettles;
   log_write(outcome);
 }
 
