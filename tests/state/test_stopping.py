@@ -114,3 +114,38 @@ def test_the_time_limit_saves_beforehand(start):
     result = start(options=["--timeout", 16, "--grace", 8]).wait(check=False)
     assert result.returncode == 124 and 8 <= result.seconds < 16, str(result)
     assert found_by(start())["tide"] >= 9
+
+
+def test_a_write_that_is_confirmed_during_a_stop_is_on_disk(mpi, tmp_path):
+    options = ["--checkpoint-dir", tmp_path / "saves", "--grace", 1000]
+    drawn = []
+    for _ in range(2):
+        job = mpi.start("state/stopping", "tickets=1", ranks=3, machines=3, options=options)
+        eventually(lambda job=job: len(pids_of(job)) == 3, story=lambda job=job: job.output)
+        result = terminate(job)
+        assert result.returncode == 75 and "not written" not in result.stderr, str(result)
+        drawn.append([int(ticket) for ticket in re.findall(r"ticket (\d+)\n", result.stdout)])
+    assert max(drawn[0]) < min(drawn[1])
+
+
+@pytest.mark.parametrize("options", [[], ["--team-size", 4]], ids=["one world", "a team"])
+@pytest.mark.parametrize("handler, status", [(0, 0), (1, 75)], ids=["whole", "in doubt"])
+def test_a_program_that_ends_within_the_grace_writes_its_results(
+    start, points, tmp_path, options, handler, status
+):
+    stop = points.watch("stop_decided")
+    job = start(f"finish={tmp_path}/cue", f"handler={handler}", options=[*options, "--grace", 1000])
+    send_signal([job.pid], signal.SIGTERM)
+    stop.wait()
+    (tmp_path / "cue").touch()
+    result = job.wait(check=False)
+    assert result.returncode == status and result.stdout.count("results") == 4, str(result)
+    assert ('"tide": not written' in result.stderr) == (status != 0), str(result)
+
+
+def test_the_time_limit_leaves_the_time_that_saves_are_measured_to_take(mpi, tmp_path):
+    options = ["--checkpoint-dir", tmp_path / "saves", "--checkpoint-every", 1000]
+    job = mpi.start("state/stopping", "pace=1.7", options=[*options, "--timeout", 8, "--grace", 0.2])
+    result = job.wait(check=False)
+    assert result.returncode == 124 and "not written" not in result.stderr, str(result)
+    assert events(job, "save")[-1]["step"] >= 2

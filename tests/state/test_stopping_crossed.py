@@ -14,6 +14,7 @@ import pytest
 
 from harness.process import eventually, send_signal
 from launch.sites import SlurmSite, SshSite
+from state.test_offers import events
 
 NEVER = ["--checkpoint-dir", "saves", "--checkpoint-every", "1000", "--grace", "1000"]
 TRAITS = ("wrapper", "pipe", "teams")
@@ -174,3 +175,29 @@ def test_a_stopped_job_goes_on_as_if_it_had_not_been(mpi, request, tmp_path, mon
     # A filter that dies takes along what it has read, or could have, and little else.
     has_lost_filter = way == "all" and {"wrapper", "pipe"} & set(traits)
     assert printed <= whole and len(whole - printed) <= (models if has_lost_filter else 0)
+
+
+def agents_of(job):
+    return [pid for pid in job.pids() if name_of(pid) == "tidelock-agent"]
+
+
+@pytest.mark.parametrize("machine", [0, 1], ids=["the server's", "the model's"])
+def test_a_team_saves_and_leaves_a_host_whose_every_process_is_signalled(mpi, tmp_path, machine):
+    (tmp_path / "endless").touch()
+    options = ["--team-size", 3, "--spare-machines", 1, "--checkpoint-every", 1000]
+    job = mpi.start("state/voyage", ranks=3, machines=4, options=options, cwd=tmp_path)
+    eventually(lambda: len(list(tmp_path.glob("runs.*"))) == 2, story=lambda: job.output)
+    send_signal(family_of([agents_of(job)[machine]]), signal.SIGTERM)
+    (tmp_path / "endless").unlink()
+    job.wait()
+    assert int((tmp_path / "began.0").read_text()) >= 20
+
+
+def test_a_signalled_host_passes_its_copies_on_without_teams(mpi, tmp_path):
+    (tmp_path / "endless").touch()
+    options = ["--spare-machines", 2, "--checkpoint-every", 0]
+    job = mpi.start("state/voyage", ranks=3, machines=3, options=options, cwd=tmp_path)
+    holders = agents_of(eventually(lambda: list(tmp_path.glob("runs.*")) and job))[1:]
+    send_signal(holders[:1], signal.SIGTERM)
+    eventually(lambda: events(job, "machine_retired") or events(job, "machine_crashed"))
+    assert not events(job, "machine_crashed")

@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 
 import pytest
 
@@ -75,6 +76,22 @@ def test_sigterm_to_one_host_reaches_its_ranks_after_a_save(mpi, shares, tmp_pat
     terminate(hosts[:1], to_all)
     assert all(host.wait(check=False).returncode not in (0, 75) for host in hosts)
     assert on_disk(mpi, tmp_path / "saves")["tide"] >= 9
+
+
+def test_hosts_that_get_sigterm_in_turn_end_together(shares):
+    hosts = shares("--team-size 2", "queue=1")
+    for host in reversed(hosts):
+        terminate([host], to_all=False)
+        time.sleep(1.4)
+    expect_end(hosts, 75)
+
+
+def test_a_silent_host_holds_a_stop_only_until_it_is_expelled(mpi, shares, tmp_path):
+    hosts = shares("--team-size 2", "queue=1")
+    shares.net.isolate(2)
+    terminate(hosts[:2], to_all=False)
+    expect_end(hosts[:2], 75)
+    assert all(on_disk(mpi, tmp_path / "saves")[f"storms/{task}"] >= 9 for task in (3, 4))
 
 
 def test_the_time_limit_saves_beforehand_on_every_host(mpi, shares, tmp_path):
