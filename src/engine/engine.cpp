@@ -88,6 +88,7 @@ class Loop final : public Engine, Machine::Host {
   void rank_stopped(Rank rank) override { machine_.rank_stopped(rank); }
   void rank_continued(Rank rank) override { machine_.rank_continued(rank); }
   void note_leftovers(Rank rank) override { machine_.note_leftovers(rank); }
+  void doubt_end(Rank rank) override { machine_.doubt_end(rank); }
   void note_initial_handler() override { machine_.note_initial_handler(); }
   void hold_end() override { machine_.hold_end(); }
   void release_end() override { machine_.release_end(); }
@@ -152,10 +153,14 @@ class Loop final : public Engine, Machine::Host {
     return machine_.ask_membership(std::mem_fn(&protocol::Membership::may_have_copies));
   }
   bool has_finalized(WorldId id) const override { return machine_.has_finalized(id); }
+  bool is_finishing() override { return machine_.is_finishing(); }
   void note_savers() override { arena_.page().has_savers = true; }
   void seal_ranks() override { arena_.page().is_sealed = true; }
   void note_spared(Rank rank, bool is_spared) override {
     if (RankPort* port = ports_.find(rank)) port->note_spared(is_spared);
+  }
+  bool is_deaf_to_sigterm(Rank rank) override {
+    return ports_.find(rank) != nullptr && local(rank).is_deaf_to_sigterm();
   }
   bool is_idle(Rank rank) override { return ports_.find(rank) == nullptr || local(rank).is_idle(); }
   bool has_ignored_sigterm(Rank rank) override {

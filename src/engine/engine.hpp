@@ -50,6 +50,8 @@ class Engine {
   virtual void rank_continued(Rank rank) = 0;
   // For the last rank, before its end: the ranks have left processes running.
   virtual void note_leftovers(Rank rank) = 0;
+  // Before a rank's end: a SIGTERM, if there was one, may have made it leave work undone.
+  virtual void doubt_end(Rank rank) = 0;
   // See protocol::Machine for these four.
   virtual void note_initial_handler() = 0;
   virtual void hold_end() = 0;
@@ -95,11 +97,13 @@ class Engine {
   virtual bool world_saves(WorldId world) = 0;
   virtual bool may_have_copies() = 0;
   virtual bool has_finalized(WorldId world) const = 0;  // every rank of one that runs here
-  // See wire::MachinePage and wire::Mailbox for these five.
+  virtual bool is_finishing() = 0;                      // see protocol::Machine
+  // See wire::MachinePage and wire::Mailbox for these six.
   virtual void note_savers() = 0;
   virtual void seal_ranks() = 0;
   virtual void note_spared(Rank rank, bool is_spared) = 0;
   virtual bool has_ignored_sigterm(Rank rank) = 0;
+  virtual bool is_deaf_to_sigterm(Rank rank) = 0;
   virtual bool is_idle(Rank rank) = 0;
   // Ranks that make State or Queue calls then ignore SIGTERM, and take no more tasks.
   virtual void note_saving_to_stop(bool is_saving) = 0;

@@ -301,6 +301,13 @@ void Machine::follow_last_writes() {
   });
 }
 
+bool Machine::is_finishing() {
+  return std::ranges::any_of(worlds_, [this](const auto& each) {
+    return each.second.all_finalized &&
+           (each.first != kFirstWorld || !ask_membership(std::mem_fn(&Membership::has_later_work)));
+  });
+}
+
 void Machine::note_initial_handler() {
   note(worlds_.at(kFirstWorld).ranks.front(), wire::Milestone::kTolerant);
 }

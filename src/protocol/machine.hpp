@@ -134,6 +134,9 @@ class Machine : Membership::Host,
   void rank_stopped(Rank rank);
   void rank_continued(Rank rank);
   void note_leftovers(Rank rank);
+  void doubt_end(Rank rank) {
+    (has_teams() ? world_of(rank) : worlds_.at(kFirstWorld)).progress.may_be_cut_short = true;
+  }
   // Before a rank's end. Its last output could be lost with this machine, and nobody would know.
   // So the machine neither reports its own end nor retires until that output is accounted for.
   void hold_end();
@@ -162,6 +165,8 @@ class Machine : Membership::Host,
   bool may_pass(WorldId id);
   // Whether any attempt, on any machine, has a rank that may still run.
   bool any_attempt_has_ranks();
+  // The job, or a later world with ranks here, has finalized and will end by itself.
+  bool is_finishing();
   // The job is being stopped, so it ends with the attempts that run.
   void stop_teams();
   // Whether the team has been asked to save, so that it can start again elsewhere.

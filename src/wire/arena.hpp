@@ -164,6 +164,7 @@ struct Mailbox {
   std::atomic<bool> has_forked_with_shared;  // so a child may have its shared windows' memory
   std::atomic<bool> is_spared;               // its world saves, so its handler lets SIGTERM pass
   std::atomic<bool> has_ignored_sigterm;
+  std::atomic<bool> is_deaf_to_sigterm;  // it has finalized, and has no handler of its own
   std::atomic<bool> is_idle;  // since the page was sealed, it has run out of work and flushed
 
   static std::uint64_t watch_bit(ContextId window) { return std::uint64_t{1} << window % 64; }

@@ -145,7 +145,9 @@ def test_a_program_that_ends_within_the_grace_writes_its_results(
 
 def test_the_time_limit_leaves_the_time_that_saves_are_measured_to_take(mpi, tmp_path):
     options = ["--checkpoint-dir", tmp_path / "saves", "--checkpoint-every", 1000]
-    job = mpi.start("state/stopping", "pace=1.7", options=[*options, "--timeout", 8, "--grace", 0.2])
+    job = mpi.start(
+        "state/stopping", "pace=1.7", options=[*options, "--timeout", 8, "--grace", 0.2]
+    )
     result = job.wait(check=False)
     assert result.returncode == 124 and "not written" not in result.stderr, str(result)
     assert events(job, "save")[-1]["step"] >= 2

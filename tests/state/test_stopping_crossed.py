@@ -95,9 +95,10 @@ class Voyage:
     def start(self, launcher, network, stack):
         program = shlex.join(map(str, self.program))
         if "wrapper" in self.traits:
-            # A task of srun must outlive the signal.
-            trap = "trap : TERM; " if launcher == "srun" else ""
-            program = shlex.join(["bash", "-c", f"{trap}{program} 2>&1 | tee -a filtered"])
+            script = f"{program} 2>&1 | tee -a filtered"
+            if launcher == "srun":  # whose tasks must outlive the signal, and give it its status
+                script = f"trap : TERM; {script}; exit ${{PIPESTATUS[0]}}"
+            program = shlex.join(["bash", "-c", script])
         own = [self.mpi.mpiexec, *self.layout, *NEVER]
         net = None if launcher == "local" else network(3 if launcher in ("ssh", "shares") else 4)
         if launcher == "local":
@@ -119,12 +120,12 @@ class Voyage:
             commands = [[*site.on(0), *command]]
         # The script stands for one that outlives the signal, to pass on the status.
         to = "2>&1 | tee -a printed" if "pipe" in self.traits else ">> printed 2>&1"
-        script = f"trap : TERM; {{}} {program} {to}; exit ${{{{PIPESTATUS[0]}}}}"
         (self.folder / "endless").touch()
-        return [
-            self.mpi.spawn("bash", "-c", script.format(shlex.join(map(str, each))), cwd=self.folder)
+        scripts = [
+            f"trap : TERM; {shlex.join(map(str, each))} {program} {to}; exit ${{PIPESTATUS[0]}}"
             for each in commands
         ]
+        return [self.mpi.spawn("bash", "-c", each, cwd=self.folder) for each in scripts]
 
     def terminate(self, launcher, way, scripts):
         ranks = [int(path.suffix[1:]) for path in self.folder.glob("runs.*")]

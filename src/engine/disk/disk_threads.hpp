@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <deque>
 
+#include "base/clock.hpp"
 #include "protocol/checkpoint/disk.hpp"
 
 namespace tidelock::engine {
@@ -20,6 +21,7 @@ class DiskThreads final : public protocol::checkpoint::Disk {
   void start(std::function<void()> task, Time delay) override;
 
  private:
+  Time now() const override { return read_clock(); }
   [[noreturn]] void serve();
 
   std::mutex mutex_;

@@ -324,7 +324,7 @@ class Agent {
     const bool stands_in = !uplink_.attended() &&
                            (engine_->has_ranks() || clock_.running() - attended_at_ > kSilentAfter);
     if (stands_in && limit > 0 &&
-        job_time_ > from_seconds(limit - seconds_ahead(plan_.limits, has_savers_))) {
+        job_time_ > from_seconds(limit - saving_time_.seconds_ahead(plan_.limits))) {
       warn({{"status", kTimeLimitStatus}, {"reason", time_limit_reason(limit)}}, false, true);
     }
     // A pipe cannot give an error, and an end of file would pass for the input's own.
@@ -433,8 +433,7 @@ class Agent {
   // behind must not take the end of this one's ranks for a failure.
   void warn(const Json& order, bool is_member, bool ends_job) {
     const bool is_time_limit = order.at("status") == kTimeLimitStatus;
-    const double grace_s =
-        is_time_limit && has_savers_ ? seconds_ahead(plan_.limits, true) : plan_.limits.grace_s;
+    const double grace_s = saving_time_.grace_s(plan_.limits, order, to_seconds(job_time_));
     engine_->warn(order, is_member, ends_job || is_time_limit, from_seconds(grace_s));
     if (!is_time_limit || limit_news_ || (uplink_.attended() && !plan_.self)) return;
     const Json news{{"type", "warn"}, {"status", kTimeLimitStatus}, {"reason", order.at("reason")}};
@@ -464,7 +463,7 @@ class Agent {
     if (type == "no_ranks") judge_.note_end_of_ranks(clock_.running());
     if (type == "ranks_ended") judge_.take_account(message.at("well"), message.at("had_sigterm"));
     if (type == "saving") {
-      has_savers_ = message.at("has_savers");
+      saving_time_.hear(message);
       uplink_.send(type, saving_ = message);
       if (!message.at("verdict").is_null()) warn(message.at("verdict"), true, true);
     }
@@ -572,6 +571,7 @@ class Agent {
   Json start_report_;
   Json flaw_;
   Json saving_;
+  SavingTime saving_time_;
   Json outcome_;
   Time job_time_{};  // less suspensions
   Time attended_at_{};
@@ -583,7 +583,6 @@ class Agent {
   bool child_changed_ = false;
   bool printed_ = false;
   bool hurried_ = false;
-  bool has_savers_ = false;  // see LastSaves
   bool heard_launcher_ = false;
   bool told_to_start_ = false;
   bool rejoins_ = false;  // and nobody has asked for that

@@ -223,7 +223,8 @@ void EngineProcess::warn(const Json& verdict, bool is_member, bool ends_job, Tim
   if (ends_job) time_to_save_ = time_to_save;
   warning_ = verdict;
   warning_ends_job_ = ends_job;
-  if (ends_job) channel_->send("job_ending", {{"verdict", verdict}});
+  if (ends_job)
+    channel_->send("job_ending", {{"verdict", verdict}, {"seconds", to_seconds(time_to_save)}});
   resume_to_save(is_member, 0s);
 }
 

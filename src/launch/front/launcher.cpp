@@ -75,6 +75,7 @@ class Launcher {
  private:
   static bool unended(const Entry& agent) { return !agent.ended; }
 
+  double age_s() const { return plan_.age_s + to_seconds(clock_.running() - followed_for_); }
   bool has_lost_reader() { return transcript_.console().error() == EPIPE && !warned_at_; }
 
   template <class Predicate>
@@ -103,13 +104,11 @@ class Launcher {
     if (!started_ && clock_.running() > from_seconds(plan_.limits.start_timeout_s))
       give_up_starting();
     if (const double limit = plan_.limits.run_timeout_s;
-        limit > 0 &&
-        clock_.running() - followed_for_ >
-            from_seconds(limit - plan_.age_s - seconds_ahead(plan_.limits, has_savers_))) {
+        limit > 0 && age_s() > limit - saving_time_.seconds_ahead(plan_.limits)) {
       reach_time_limit(limit);
     }
     if (started_ && !result_.settled()) slurm_drains_.tick(clock_.running());
-    if (warned_at_) follow_warning();
+    if (warned_at_ && clock_.running() - *warned_at_ > grace_) end_warning();
     if (transcript_.console().error() == EPIPE) on_reader_gone();
     if (stop_by_) stop_when_confirmed();
   }
@@ -266,7 +265,7 @@ class Launcher {
       on_ended(agent, message.at("outcome"));
       agent.awaits_release = true;
     } else if (type == "saving") {
-      has_savers_ |= message.at("has_savers").get<bool>();
+      saving_time_.hear(message);
       if (!message.at("verdict").is_null()) follow_stop(message.at("verdict"));
     } else if (type == "stopped") {
       agent.stopped = message.at("stopped");
@@ -399,6 +398,7 @@ class Launcher {
   void begin_warning(const Json& verdict) {
     if (warned_at_) return;
     warned_at_ = clock_.running();
+    grace_ = from_seconds(saving_time_.grace_s(plan_.limits, verdict, age_s()));
     result_.foretell(verdict);
     spool_.set_name(plan_.spool_name("mpiexec"));
     transcript_.console().fall_back_on(spool_);
@@ -419,16 +419,10 @@ class Launcher {
     result_.foretell(verdict);
   }
 
-  void follow_warning() {
-    const bool is_early = has_savers_ && result_.foretold()->at("status") == kTimeLimitStatus;
-    const double grace_s = is_early ? seconds_ahead(plan_.limits, true) : plan_.limits.grace_s;
-    if (clock_.running() - *warned_at_ > from_seconds(grace_s)) end_warning();
-  }
-
   // The shutdown of a host sends SIGTERM too, so with --self it ends only that host's share.
   void end_warning() {
     Json verdict = *result_.foretold();
-    if (has_savers_ && !plan_.self && verdict.at("status") != kTimeLimitStatus)
+    if (saving_time_.has_savers && !plan_.self && verdict.at("status") != kTimeLimitStatus)
       verdict["status"] = protocol::kUnfinishedStatus;  // the engines have had no time to say so
     if (!plan_.self || verdict.at("status") == kTimeLimitStatus) return end_job(verdict);
     result_.impose(verdict.at("status"), verdict.at("reason"));
@@ -592,11 +586,12 @@ class Launcher {
   std::map<int, Json> signal_orders_;  // the latest for each signal
   std::uint64_t signals_forwarded_ = 0;
   Time followed_for_{};
+  SavingTime saving_time_;
+  Time grace_{};  // once warned
   bool started_ = false;
   bool told_remark_ = false;  // most hosts would make the same
   bool told_no_contact_ = false;
   int interrupted_by_ = 0;
-  bool has_savers_ = false;  // see LastSaves
   bool told_of_reader_ = false;
   std::optional<Time> reader_gone_at_;
   std::optional<Time> warned_at_;  // for SIGTERM or the time limit

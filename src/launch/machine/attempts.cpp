@@ -364,7 +364,7 @@ void Attempts::command_ended(WorldId world, int wait_status) {
 void Attempts::warn_attempt(WorldId world, AttemptCause cause) {
   Attempt& attempt = attempts_.at(world);
   attempt.dismiss_at = clock_.running() + (cause == AttemptCause::kStopped ? kPassOnStopAfter : 0s);
-  attempt.doom_at = *attempt.dismiss_at + from_seconds(machine_->plan.limits.grace_s);
+  attempt.doom_at = *attempt.dismiss_at + grace_;
   if (attempt.step == AttemptStep::kPrepare ||
       (attempt.step == AttemptStep::kCheck && cause == AttemptCause::kStalled))
     attempt.doom_at = clock_.running();

@@ -21,6 +21,8 @@ class Attempts final : public protocol::AttemptHost {
   void tick();
   // The agent has had SIGTERM, and waits to see whether the ranks get it too.
   void expect_close();
+  // The time limit may leave more than --grace for the last saves.
+  void allow(Time to_save) { grace_ = std::max(grace_, to_save); }
   // They have had it, or the agent has it sent. So those on other machines must get it.
   void close();
   // The ranks get a signal on which a model may save, and exit with 0 before it has finished.
@@ -82,6 +84,7 @@ class Attempts final : public protocol::AttemptHost {
   const std::shared_ptr<const LaterRanks> machine_;
   const EnsemblePlan& options_;
   const MachineId self_;
+  Time grace_ = from_seconds(machine_->plan.limits.grace_s);
   RankProcesses& ranks_;
   const std::unique_ptr<EnsembleShare> share_;
   const Handlers handlers_;

@@ -1,6 +1,9 @@
 #include "launch/machine/last_saves.hpp"
 
+#include <cmath>
+
 #include "base/format.hpp"
+#include "base/point.hpp"
 #include "launch/link/time_limit.hpp"
 #include "launch/watch/words.hpp"
 #include "protocol/checkpoint/disk.hpp"
@@ -44,7 +47,7 @@ void LastSaves::warn_host() {
 
 void LastSaves::end_job(const Json& verdict) {
   is_job_ending_ = true;
-  if (disk_ == nullptr) return;
+  if (disk_ == nullptr) return spare_savers(engine_.stop_state());
   const int status = verdict.at("status");
   engine_.order_stop(status == kTimeLimitStatus              ? StopCause::kTimeLimit
                      : status == protocol::kUnfinishedStatus ? StopCause::kAllHosts
@@ -57,13 +60,23 @@ void LastSaves::begin() {
   disk_->hurried = true;
   engine_.pacer().ask_all(true);
   engine_.note_saving_to_stop(true);  // a rank that sees this asks for its debts
-  spare_savers();
+  spare_savers(engine_.stop_state());
 }
 
-void LastSaves::spare_savers() {
-  for (const Rank rank : engine_.pacer().enlisted()) ranks_.spare(rank);
+// A team that has yet to save is spared for one host's signal too, even without a folder. An
+// ensemble's attempts see to that themselves.
+void LastSaves::spare_savers(const protocol::StopState& state) {
+  const bool may_move = plan_.has_teams() && state.is_astir && !is_job_ending_;
+  if (!std::exchange(spares_any_, has_begun_ || may_move) && !spares_any_) return;
+  const std::vector<Rank> savers = engine_.pacer().enlisted();
   for (const RankProcesses::View& view : ranks_.views()) {
-    if (engine_.world_saves(engine_.directory().world_of(view.rank))) ranks_.spare(view.rank);
+    const WorldId world = engine_.directory().world_of(view.rank);
+    const bool saves = std::ranges::binary_search(savers, view.rank) || engine_.world_saves(world);
+    if (saves && (has_begun_ || (may_move && !engine_.has_saved(world)))) {
+      ranks_.spare(view.rank);
+    } else if (!plan_.is_ensemble()) {
+      ranks_.stop_sparing(view.rank);
+    }
   }
 }
 
@@ -75,8 +88,8 @@ void LastSaves::tick(Time now) {
   const protocol::StopState state = engine_.stop_state();
   // Nor can a node whose tasks have ended tell that it has.
   if (!plan_.srun_tasks.empty() && state.is_astir && ranks_.views().empty()) engine_.note_sigterm();
-  if (state.has_savers && disk_ != nullptr) engine_.note_savers();
-  if (has_begun_) spare_savers();
+  if (state.has_savers) engine_.note_savers();
+  spare_savers(state);
   if (state.stage == StopStage::kLeaving && is_warned_ && !is_job_ending_) leave_alone();
   if (state.stage >= StopStage::kSaving) follow_stop(state);
   if (has_begun_ && engine_.is_job_running()) note_unwritten();
@@ -95,7 +108,6 @@ void LastSaves::leave_alone() {
   if (!plan_.has_teams() && !disk_->is_done()) return;
   has_begun_ = false;
   engine_.note_saving_to_stop(false);
-  ranks_.stop_sparing();
 }
 
 void LastSaves::follow_stop(const protocol::StopState& state) {
@@ -104,9 +116,14 @@ void LastSaves::follow_stop(const protocol::StopState& state) {
   if (const Json verdict = verdict_for(state.cause, plan_); verdict != verdict_) {
     verdict_ = verdict;
     tell_agent(state);
+    point("stop_decided");
   }
   // An ensemble ends once its attempts have, and their results are recorded.
   if (plan_.is_ensemble()) return;
+  for (const auto& debt : engine_.pacer().debts()) {
+    if (!debt.has_died && engine_.has_finalized(engine_.directory().world_of(debt.rank)))
+      never_saved_.emplace(debt.name.text());
+  }
   // When the grace is over, too: what is confirmed afterwards could not even be named.
   if (state.stage >= StopStage::kSealing || !engine_.is_job_running()) engine_.seal_ranks();
   if (state.stage == StopStage::kOver) {
@@ -126,10 +143,10 @@ bool LastSaves::has_done(StopStage stage) {
 // A world that has finalized may be writing its results. A rank that makes no State or Queue call
 // may be writing the steps that its world has saved, which no later job will compute again.
 bool LastSaves::has_output_to_write() {
+  if (engine_.is_finishing()) return true;
   const std::vector<Rank> savers = engine_.pacer().enlisted();
   return std::ranges::any_of(ranks_.views(), [&](const RankProcesses::View& view) {
-    return engine_.has_finalized(engine_.directory().world_of(view.rank)) ||
-           (!std::ranges::binary_search(savers, view.rank) && !engine_.is_idle(view.rank));
+    return !std::ranges::binary_search(savers, view.rank) && !engine_.is_idle(view.rank);
   });
 }
 
@@ -138,12 +155,21 @@ void LastSaves::note_unwritten() {
   for (const auto& debt : saves_owed(engine_)) unwritten_.emplace(debt.name.text());
 }
 
+// The most so far, in whole seconds, so that it is seldom news.
+double LastSaves::seconds_to_save() {
+  protocol::checkpoint::Pacer& pacer = engine_.pacer();
+  const Time measured =
+      pacer.time_to_save() + disk_->time_to_write(pacer.offered_bytes().value_or(0));
+  return seconds_to_save_ = std::max(seconds_to_save_, std::round(to_seconds(measured)));
+}
+
 void LastSaves::tell_agent(const protocol::StopState& state) {
   const bool has_savers = state.has_savers && disk_ != nullptr;
   const bool has_folder = !plan_.checkpoint_dir.empty();
   const bool may_stop = has_savers && state.stage != StopStage::kLeaving;
   const Json news{{"has_savers", has_savers},
                   {"is_needed", has_folder || may_stop || engine_.may_have_copies()},
+                  {"seconds", has_savers ? seconds_to_save() : 0},
                   {"verdict", verdict_}};
   if (std::exchange(told_, news) != news) agent_.send("saving", news);
 }
@@ -152,6 +178,7 @@ void LastSaves::tell_agent(const protocol::StopState& state) {
 void LastSaves::name_unwritten() const {
   if (disk_ == nullptr || (!is_job_ending_ && verdict_.is_null())) return;
   std::set<std::string> unsaved = unwritten_;
+  unsaved.insert(never_saved_.begin(), never_saved_.end());
   for (const protocol::CheckpointEvent& event : disk_->unwritten.events()) {
     if (!event.holders) unsaved.erase(event.name);
     events_.checkpoint_event(event);

@@ -36,12 +36,13 @@ class LastSaves {
 
  private:
   void begin();
-  void spare_savers();
+  void spare_savers(const protocol::StopState& state);
   void leave_alone();
   void follow_stop(const protocol::StopState& state);
   bool has_done(protocol::StopStage stage);
   bool has_output_to_write();
   void note_unwritten();
+  double seconds_to_save();
   void tell_agent(const protocol::StopState& state);
 
   const Plan& plan_;
@@ -56,9 +57,12 @@ class LastSaves {
   bool is_warned_ = false;
   bool is_job_ending_ = false;
   bool has_begun_ = false;
+  bool spares_any_ = false;
   bool has_aborted_ = false;
+  double seconds_to_save_ = 0;
   Time next_look_{};
-  std::set<std::string> unwritten_;  // whose last saves are still owed
+  std::set<std::string> unwritten_;    // whose last saves are still owed
+  std::set<std::string> never_saved_;  // since their worlds came to their end first
 };
 
 }  // namespace tidelock::launch

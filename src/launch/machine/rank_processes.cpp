@@ -349,6 +349,15 @@ bool RankProcesses::have_all_ended() const {
   return std::ranges::all_of(processes_, [](const auto& entry) { return entry.second.ended; });
 }
 
+// A signal that has struck a spared rank has struck its script too. A stop waits for no background
+// step of an attempt.
+bool RankProcesses::may_be_cut_short(const Process& process) const {
+  const bool has_script = process.inner != 0;
+  return !engine_->is_deaf_to_sigterm(process.rank) ||
+         (has_script &&
+          (has_attempts_ || process.dismissed || engine_->has_ignored_sigterm(process.rank)));
+}
+
 void RankProcesses::set_ended(Process& process, int wait_status) {
   if (std::exchange(process.ended, true)) return;
   ended_.push_back(process.rank);
@@ -356,6 +365,7 @@ void RankProcesses::set_ended(Process& process, int wait_status) {
   any_has_failed_ |=
       !has_attempts_ &&
       (wait_status != 0 || (process.attached && !engine_->rank_finalized(process.rank)));
+  if (wait_status != 0 || may_be_cut_short(process)) engine_->doubt_end(process.rank);
   handlers_.moved(process.rank, 0);
   if (!has_attempts_ && have_all_ended() && has_children()) engine_->note_leftovers(process.rank);
   engine_->rank_ended(process.rank, wait_status);
@@ -431,13 +441,12 @@ void RankProcesses::spare(Rank first, Rank end) {
     spare(each->first);
 }
 
-void RankProcesses::stop_sparing() {
-  for (auto& [rank, process] : processes_) {
-    if (!std::exchange(process.spared, false) || process.ended) continue;
-    engine_->note_spared(rank, false);
-    if (engine_->has_ignored_sigterm(rank) || (warned_ && !process.dismissed))
-      process.dismissed = signal(rank, can_save(process) ? SIGTERM : SIGKILL);
-  }
+void RankProcesses::stop_sparing(Rank rank) {
+  Process& process = processes_.at(rank);
+  if (!std::exchange(process.spared, false)) return;
+  engine_->note_spared(rank, false);
+  if (engine_->has_ignored_sigterm(rank) || (warned_ && !process.dismissed))
+    process.dismissed = signal(rank, can_save(process) ? SIGTERM : SIGKILL);
 }
 
 bool RankProcesses::are_all_spared() const {

@@ -67,8 +67,8 @@ class RankProcesses {
   // Neither of those sends it SIGTERM. Once the job has ended, it is killed instead.
   void spare(Rank rank);
   void spare(Rank first, Rank end);
-  void stop_sparing();          // they get the SIGTERM that they were spared, or have ignored
-  bool are_all_spared() const;  // of those that have not ended
+  void stop_sparing(Rank rank);  // it gets the SIGTERM that it was spared, or has ignored
+  bool are_all_spared() const;   // of those that have not ended
   void dismiss_for_good();
   // SIGTERM is ending the whole job, and gives it its status. So the death of a rank's script tells
   // nothing more, and a program that outlives the script ends with its own status.
@@ -107,6 +107,7 @@ class RankProcesses {
 
   bool have_all_ended() const;
   bool can_save(const Process& process) const;
+  bool may_be_cut_short(const Process& process) const;
   void hand_to_starter(std::vector<RankStart> starts);
   void give_up_starting(Rank rank, const std::string& why);
   void read_reports();

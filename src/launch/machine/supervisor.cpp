@@ -252,7 +252,8 @@ class MachineSupervisor final : public engine::Supervisor {
     Json outcome = events_.outcome(verdict);
     if (plan_.has_attempts() && outcome.at("expelled") && !outcome.at("retired"))
       outcome["status"] = protocol::kUnfinishedStatus;
-    const bool has_written_all = ensemble_ != nullptr && verdict.all_ended;
+    if (verdict.is_whole && disk_ != nullptr) outcome["is_whole"] = true;
+    const bool has_written_all = ensemble_ != nullptr ? verdict.all_ended : verdict.is_whole;
     // One that has retired has passed its saves on.
     if (!has_written_all && !outcome.at("retired")) last_saves_->name_unwritten();
     if (disk_ != nullptr && outcome.at("majority")) tell_of_unwritten();
@@ -310,6 +311,7 @@ class MachineSupervisor final : public engine::Supervisor {
     if (teams_ && type == "job_ending") teams_->stop();
     if (type == "warn" && (!teams_ || teams_->is_stopped() || message.at("signalled")))
       ranks_.warn(message.at("signalled"));
+    if (attempts_ && type == "job_ending") attempts_->allow(from_seconds(message.at("seconds")));
     if (type == "job_ending") prepare_for_end(message.at("verdict"));
     if (teams_ && type == "output_safe") teams_->output_is_safe(message.at("world"));
     if (teams_ && type == "output_held_up")

@@ -201,6 +201,7 @@ void Finalize() {
   message::freed_receives::complete();
   const bool is_connected = message::connections::begin_partings();
   if (!is_connected) leave_callers();
+  port::vouch_for_end();
   port::finalize();
   message::connections::await_partings();
   if (is_connected) leave_callers();

@@ -23,6 +23,7 @@ pid_t rank_process = 0;
 std::array<char, 64> output_file{};
 std::atomic<bool> is_saver = false;
 std::atomic<bool> stays = false;
+bool has_own_handler = false;  // or had one, at its first State or Queue call
 
 bool is_installed(int signal, Handler handler) {
   struct sigaction action {};
@@ -43,6 +44,8 @@ void die_of(int signal) {
   (void)std::raise(signal);
 }
 
+// A team saves in order to leave its host.
+bool may_save_at_sigterm() { return channel.page->folder_job != 0 || channel.page->teams != 0; }
 bool may_be_spared() { return getpid() == rank_process && (is_saver || channel.page->has_savers); }
 bool is_spared() {
   return channel.mailbox->is_spared || (is_saver && channel.page->is_saving_to_stop);
@@ -100,7 +103,7 @@ void on_sigpipe(int signal, siginfo_t* /*info*/, void* /*context*/) {
 }  // namespace
 
 void guard_against_sigterm() {
-  if (channel.page->folder_job == 0) return;
+  if (!may_save_at_sigterm()) return;
   fmt::format_to(output_file.data(), "tidelock-rank{}.{}.out", channel.rank, getpid());
   install_if_fatal(SIGTERM, on_sigterm);
   install_if_fatal(SIGPIPE, on_sigpipe);
@@ -108,9 +111,17 @@ void guard_against_sigterm() {
 
 void note_saver() {
   tell_engine(wire::Note{wire::Milestone::kSaves});
-  if (channel.page->folder_job == 0) return;
+  if (!may_save_at_sigterm()) return;
   is_saver = stays = true;
   guard_against_sigterm();  // the program may have had a handler of its own for a while
+  has_own_handler = !is_installed(SIGTERM, on_sigterm);
+}
+
+void vouch_for_end() {
+  sigset_t blocked;
+  pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  channel.mailbox->is_deaf_to_sigterm =
+      is_installed(SIGTERM, on_sigterm) && sigismember(&blocked, SIGTERM) == 0 && !has_own_handler;
 }
 
 void stay_after_sigterm() {

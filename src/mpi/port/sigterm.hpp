@@ -7,6 +7,8 @@ namespace tidelock::mpi::port {
 void guard_against_sigterm();
 // The rank makes State or Queue calls.
 void note_saver();
+// In MPI_Finalize. Tells the engine if the program cannot have been cut short by catching it.
+void vouch_for_end();
 // For a task of srun that saves checkpoints. If SIGTERM would kill it, it ends only its program.
 void stay_after_sigterm();
 

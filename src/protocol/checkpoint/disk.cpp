@@ -53,11 +53,22 @@ void Disk::gather() {
   start([this] { write_waiting(); }, is_urgent_ ? timing::kGatherForSync : timing::kGatherWrites);
 }
 
+Time Disk::time_to_write(std::uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  const auto [largest, took] = largest_write_;
+  // A small write takes no less than one of this size, and so tells nothing of the rate.
+  const double times = static_cast<double>(bytes) / std::max<double>(largest, kLargeShare);
+  return std::chrono::duration_cast<Time>(took * std::max(times, 1.0));
+}
+
 void Disk::write_waiting() {
   std::unique_lock lock(mutex_);
   auto waiting = std::exchange(waiting_, {});
   is_urgent_ = false;
   lock.unlock();
+  const Time began = now();
+  std::uint64_t all_bytes = 0;
+  for (const auto& [key, write] : waiting) all_bytes += write->image.size;
 
   std::map<std::pair<std::uint32_t, Name>, Writes> shares;  // by term
   for (auto& [key, write] : waiting) shares[{write->part.term, write->name}].push_back(write);
@@ -82,6 +93,7 @@ void Disk::write_waiting() {
   for (const Writes& share : large) write_pack(share);
 
   lock.lock();
+  if (all_bytes >= largest_write_.first) largest_write_ = {all_bytes, now() - began};
   writing_ = !waiting_.empty();
   if (writing_) gather();
 }

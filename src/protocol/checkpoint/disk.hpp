@@ -47,6 +47,8 @@ class Disk {
     awaited += (save ? 1 : 0) - (counted ? 1 : 0);
     counted = save;
   }
+  // By the largest write so far. It is no less than that took, and zero if there was none.
+  Time time_to_write(std::uint64_t bytes);
   // Whether the job may end, as far as this machine knows.
   bool is_done() const { return !unwritten.has_awaited() && awaited == 0; }
   // Whether it must then fail.
@@ -79,6 +81,7 @@ class Disk {
   ~Disk() = default;
   // On a thread that may block, and not before `delay` has passed.
   virtual void start(std::function<void()> task, Time delay) = 0;
+  virtual Time now() const { return {}; }
 
  private:
   using Writes = std::vector<std::shared_ptr<Write>>;
@@ -94,6 +97,7 @@ class Disk {
   bool writing_ = false;
   bool is_urgent_ = false;  // one of those is awaited
   bool stores_left_ = false;
+  std::pair<std::uint64_t, Time> largest_write_;  // its bytes, and how long it took
   // These two belong to the one task that is writing.
   std::uint32_t packs_ = 0;
   bool failing_ = false;

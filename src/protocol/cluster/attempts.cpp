@@ -122,7 +122,7 @@ AttemptResult LaterWorlds::result_of(WorldId id, const World& world) const {
 // cuts no other rank short.
 AttemptResult LaterWorlds::result_of_team(const World& world) const {
   const bool is_warned = world.attempt.has(AttemptProgress::kWarned);
-  if (!has_failed(world) && !is_warned) return {};
+  if (!has_failed(world) && !may_be_cut_short(world)) return {};
   const Verdict verdict = verdict_on(world);
   AttemptProgress all = world.attempt;
   if (verdict.status != 0 || world.abort || is_warned || all.has(AttemptProgress::kDoomed))
@@ -154,6 +154,7 @@ void LaterWorlds::team_ended(const WorldEnd& end) {
 // its end. That the program uses MPI or saves is left to the first machine for a while.
 bool LaterWorlds::is_worth_reporting(WorldId id, World& world, WorldProgress before) const {
   const WorldProgress& progress = world.watch.judge.progress();
+  before.may_be_cut_short = progress.may_be_cut_short;  // it leaves with the end
   if (!directory_.start().has_teams()) return progress != before;
   if (world.abort || progress == before) return false;
   if (directory_.is_on(directory_.world(id).first, self_)) return true;
@@ -162,6 +163,13 @@ bool LaterWorlds::is_worth_reporting(WorldId id, World& world, WorldProgress bef
   before.has_savers = progress.has_savers;
   if (progress == before && !world.ticks_to_report) world.ticks_to_report = kTicksForFirstMachine;
   return progress != before;
+}
+
+// A team that saves is spared the signal, and may finish instead.
+bool LaterWorlds::may_be_cut_short(const World& world) {
+  const WorldProgress& progress = world.watch.judge.progress();
+  return world.attempt.has(AttemptProgress::kWarned) &&
+         (progress.may_be_cut_short || !progress.has_savers);
 }
 
 void LaterWorlds::hurry_reports() {

@@ -73,11 +73,11 @@ void fields(auto& io, Is<WorldProgress> auto& s) {
   io(s.initialized, s.tolerant, s.noticed, s.any_survivor, s.exit_machine, s.exit_code, s.any_lost,
      s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine, s.window_handler,
      s.communicates, s.worlds_abandoned, s.leftovers, s.outlived, s.ends_held, s.has_mpi_program,
-     s.unfinished_queue, s.has_savers);
+     s.unfinished_queue, s.has_savers, s.may_be_cut_short);
 }
 void fields(auto& io, Is<VerdictNotice> auto& s) {
   io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled, s.resigned,
-     s.leftovers);
+     s.leftovers, s.is_whole);
 }
 void fields(auto& io, Is<WorldReport> auto& s) {
   io(s.progress, s.abort, s.attempt.flags);

@@ -224,6 +224,7 @@ struct WorldProgress {
   bool has_mpi_program = false;
   std::string unfinished_queue;  // the name of one
   bool has_savers = false;       // the first world's speaks for the whole job
+  bool may_be_cut_short = false;
 
   friend bool operator==(const WorldProgress&, const WorldProgress&) = default;
 };
@@ -240,6 +241,7 @@ struct VerdictNotice {
   bool settled = false;   // some machine may leave with it
   bool resigned = false;  // its origin had, so an abort ends only the machines that have too
   MachineSet leftovers;
+  bool is_whole = false;  // as in a Verdict
 };
 
 // All that one of a later world's machines knows of it.

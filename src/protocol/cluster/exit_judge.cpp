@@ -72,6 +72,7 @@ bool ExitJudge::merge(const WorldProgress& other) {
   progress_.window_handler |= other.window_handler;
   progress_.communicates |= other.communicates;
   progress_.has_savers |= other.has_savers;
+  progress_.may_be_cut_short |= other.may_be_cut_short;
   progress_.noticed |= other.noticed;
   progress_.worlds_abandoned |= other.worlds_abandoned;
   progress_.any_survivor |= other.any_survivor;
@@ -108,6 +109,7 @@ void ExitJudge::set_local(const LocalProgress& progress) {
   progress_.window_handler |= progress.window_handler;
   progress_.communicates |= progress.communicates || progress.any_survivor;
   progress_.has_savers |= progress.has_savers;
+  progress_.may_be_cut_short |= progress.may_be_cut_short;
   progress_.noticed |= progress.noticed;
   progress_.any_survivor |= progress.any_survivor;
   progress_.unfinished_queue = std::max(progress_.unfinished_queue, progress.unfinished_queue);

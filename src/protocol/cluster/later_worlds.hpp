@@ -120,6 +120,7 @@ class LaterWorlds {
   std::optional<MachineId> place_of_loss(const World& world) const;
   MachineId place_of_failure(WorldId id, const World& world) const;
   AttemptResult result_of(WorldId id, const World& world) const;
+  static bool may_be_cut_short(const World& world);
   AttemptResult result_of_team(const World& world) const;
   bool takes_no_attempts(MachineId id) const;
   Verdict verdict_on(const World& world) const;

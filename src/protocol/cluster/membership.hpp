@@ -72,10 +72,11 @@ struct LocalProgress {
   bool leftovers = false;          // the ranks have ended, and left processes running
   bool writes_last_saves = false;  // to the checkpoint folder, since the job is about to end
   AttemptProgress attempt;
-  bool holds_output = false;     // see Machine::hold_end(); this one comes and goes
-  bool has_mpi_program = false;  // some rank has loaded the library, and so may call MPI_Init
-  std::string unfinished_queue;  // one of which this machine is the host, at the job's end
-  bool has_savers = false;       // some rank has made a State or Queue call
+  bool holds_output = false;      // see Machine::hold_end(); this one comes and goes
+  bool has_mpi_program = false;   // some rank has loaded the library, and so may call MPI_Init
+  std::string unfinished_queue;   // one of which this machine is the host, at the job's end
+  bool has_savers = false;        // some rank has made a State or Queue call
+  bool may_be_cut_short = false;  // SIGTERM, if there was one, may be why some rank has ended
 };
 
 struct Verdict {
@@ -87,6 +88,7 @@ struct Verdict {
   // The machines whose output the verdict does not vouch for, although their ranks have ended:
   // those left processes running, or the machine was lost afterwards.
   std::vector<MachineId> leftovers;
+  bool is_whole = false;  // the program has done all its work, even if the job was being stopped
 };
 
 // All that one machine knows of a running attempt.

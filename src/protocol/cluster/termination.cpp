@@ -142,6 +142,7 @@ void Termination::advance(Time now) {
   if (farewell_ && farewell_->is_over(now) && !stays_for_the_unaware(now)) {
     const VerdictNotice& notice = farewell_->notice();
     verdict_ = {notice.status, notice.reason, !notice.aborted, overtook_abort_ && !notice.aborted};
+    verdict_->is_whole = notice.is_whole;
     if (may_count_as_lost()) verdict_ = judge_.unheard_verdict();
     for_each_machine(notice.leftovers,
                      [&](MachineId each) { verdict_->leftovers.push_back(each); });
@@ -281,7 +282,9 @@ void Termination::end_job(const Verdict& verdict, bool aborted, Time now) {
                   .reason = verdict.reason.substr(0, VerdictNotice::kLongestReason),
                   .settled = !aborted,
                   .resigned = roster_.has_resigned(),
-                  .leftovers = judge_.holders_of_output(roster_.final())},
+                  .leftovers = judge_.holders_of_output(roster_.final()),
+                  .is_whole = !aborted && verdict.status == 0 && judge_.progress().has_savers &&
+                              !judge_.progress().may_be_cut_short},
                  now);
 }
 

@@ -1,9 +1,9 @@
 // After its time loop it writes output for 2 s, deletes its restart, and ends with 0.
-#include <mpi.h>
 #include <mpi-ext.h>
+#include <mpi.h>
 #include <stdio.h>
 #include <unistd.h>
-int main(int argc, char **argv) {
+int main(int argc, char** argv) {
   double eta = 0;
   MPI_Count step;
   MPI_Init(&argc, &argv);
