@@ -104,6 +104,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [queue-identity](queue-identity.md) | Keeping a dropped queue's takers, saves and results out of the next |
 | [assurance](assurance.md) | Keeping a replaced attempt from changing files |
 | [state](state.md) | Saving arrays in place: labels, which offers meet, the interval, turns, and the end by `SIGTERM` |
+| [one-stop](one-stop.md) | Who decides that a job stops, and how nothing is confirmed after its last image |
 | [last-saves](last-saves.md) | Several saves of a name, members' saves on disk, and `SIGTERM` where each host has its own launcher |
 | [short-of-memory](short-of-memory.md) | Saving where a machine cannot hold a second set of copies |
 | [small-machines](small-machines.md) | One team on each machine of 4 GiB: room for ranks, booking and clearing, and the storm |

@@ -43,6 +43,8 @@ The cataloguer waits for a done member's outer mark. That was skipped if the mem
 
 ## SIGTERM where each host has its own launcher
 
+The survey that is chosen here has since given way to gossip: see [one-stop](one-stop.md).
+
 With `--self` or `srun`, one host's `SIGTERM` may be its shutdown, or the whole job's end. The first must cost one host. In the second no host may leave early, or the others lose their majority, copies or cataloguer in the middle of their saves.
 
 | Option | Verdict |

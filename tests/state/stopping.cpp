@@ -54,6 +54,10 @@ int main(int argc, char** argv) {
   options["errors"] = "fatal";
   join_job(argc, argv);
   if (number("handler", 0) != 0) CHECK(std::signal(SIGTERM, complain) != SIG_ERR);
+  if (number("late", 0) != 0) {
+    printf("reads its input\n");
+    pause();
+  }
   Model model(10'000);
   if (number("tickets", 0) != 0) draw_tickets();
   if (number("queue", 0) == 0) run(model, "tide", true);

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from harness.known_issues import KNOWN_ISSUE, require
 from harness.process import eventually, send_signal
 from launch.support import Tool
 from state.test_offers import events
@@ -151,3 +152,11 @@ def test_the_time_limit_leaves_the_time_that_saves_are_measured_to_take(mpi, tmp
     result = job.wait(check=False)
     assert result.returncode == 124 and "not written" not in result.stderr, str(result)
     assert events(job, "save")[-1]["step"] >= 2
+
+
+@KNOWN_ISSUE
+def test_sigterm_before_the_first_state_call_leaves_work_for_a_later_job(mpi, tmp_path):
+    job = mpi.start("state/stopping", "late=1", options=["--checkpoint-dir", tmp_path / "saves"])
+    job.wait_for("reads its input")
+    result = terminate(job)
+    require(result.returncode == 75, str(result))

@@ -1,0 +1,11 @@
+# A job that finished within the grace was killed, or run again
+
+**Found by** a tester (a model). One that finalized was killed while it wrote its results. One that got as far as its exit gave 75, so a script computed it again.
+
+**Cause.** A finalized rank owed no save, so the job counted as saved. And the status was fixed at the signal.
+
+**Fix.** A world that has finalized holds the last stage of the stop. The job keeps a status of 0 if no rank can have been cut short. A program that saves in a handler of its own also exits with 0, so each rank vouches in `MPI_Finalize` that it has none, and doubt is the default. A job in doubt gives 75, and names the saves that were never made.
+
+**Cost.** A team with a wrapper script is always in doubt, since a stop does not wait for its background steps.
+
+**Tests.** `cases/lab/finished_in_grace`; `test_a_program_that_ends_within_the_grace_writes_its_results`.
