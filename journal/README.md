@@ -157,6 +157,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [costs-that-grow](costs-that-grow.md) | The costs that grow with a job's size or age, measured against their targets |
 | [collectives-under-failure](collectives-under-failure.md) | When a collective gives up |
 | [files](files.md) | MPI-IO |
+| [flushing-data-files](flushing-data-files.md) | Flushing netCDF and HDF5 before a save, without being linked to them |
 | [file-lock-around-the-check](file-lock-around-the-check.md) | Ordering a paused holder's file write |
 | [files-unrelated-lock](files-unrelated-lock.md) | A nonblocking write whose rank holds some other lock than the file's |
 | [files-one-simpler-rule](files-one-simpler-rule.md) | The same locks on every file system, refusals in place of substitutes, and the tests that this outdates |

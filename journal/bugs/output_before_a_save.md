@@ -18,6 +18,6 @@ Each runtime's obvious call was wrong for a process that goes on:
 
 flang's own flush of all units has neither fault.
 
-**What is left.** No runtime knows a C++ file stream, the buffers of a library such as NetCDF, or the units of a static libgfortran. A rank that takes no part in the call flushes nothing.
+**What is left.** No runtime knows a C++ file stream, or the units of a static libgfortran. netCDF's and HDF5's buffers are [a bug of their own](netcdf_records.md). A rank that takes no part in the call flushes nothing.
 
 **Tests.** `lab/series_gap`, `clients/python_stop_loses_lines`, and `state/saved_output` for each language and call.

@@ -13,6 +13,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "mpi/port/data_files.hpp"
 #include "mpi/port/fortran_units.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/python.hpp"
@@ -65,7 +66,8 @@ void flush_python() {
 }
 
 // Fortran comes last, since other threads can no longer use its units.
-constexpr std::array kSteps{flush_stdout, flush_c, flush_cpp, flush_python, close_fortran_units};
+constexpr std::array kSteps{flush_stdout, flush_c,          flush_cpp,
+                            flush_python, flush_data_files, close_fortran_units};
 std::atomic<std::size_t> next_step = 0;
 std::atomic<pthread_t> flusher{};
 Function at_end = nullptr;
@@ -91,6 +93,7 @@ Function at_end = nullptr;
 
 void flush_output() {
   const Callout callout;
+  flush_data_files();
   if (!Entry::threaded) flush_cpp();  // they have no locks
   flush_c();
   flush_fortran_units();

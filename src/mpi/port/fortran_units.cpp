@@ -1,16 +1,14 @@
 #include "mpi/port/fortran_units.hpp"
 
-#include <dlfcn.h>
-#include <link.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <array>
-#include <cstring>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "mpi/port/libraries.hpp"
 #include "mpi/port/written_files.hpp"
 
 // These are null unless the program holds flang's runtime.
@@ -23,17 +21,6 @@ namespace tidelock::mpi::port {
 namespace {
 
 using Function = void (*)();
-
-// Python's packages bring copies under longer names. It allocates nothing.
-template <class Visit>
-void for_each_libgfortran(Visit visit) {
-  const auto look = [](dl_phdr_info* library, std::size_t /*size*/, void* its_visit) {
-    if (std::string_view(basename(library->dlpi_name)).starts_with("libgfortran"))
-      (*static_cast<Visit*>(its_visit))(*library);
-    return 0;
-  };
-  dl_iterate_phdr(look, &visit);
-}
 
 std::span<const Function> destructors_of(const dl_phdr_info& library) {
   ElfW(Addr) address = 0;
@@ -67,10 +54,9 @@ struct Inquiry {
 
 // Its own flush of all units skips those from `newunit`, and waits for a thread that reads. To
 // flush each number in turn would crash at those that internal files have had.
-void flush_units_of(void* library, const std::vector<WrittenFile>& files) {
-  const auto inquire = reinterpret_cast<void (*)(Inquiry*)>(dlsym(library, "_gfortran_st_inquire"));
-  const auto flush =
-      reinterpret_cast<void (*)(std::int32_t*)>(dlsym(library, "_gfortran_flush_i4"));
+void flush_units_of(const Library& library, const std::vector<WrittenFile>& files) {
+  const auto inquire = library.find<void(Inquiry*)>("_gfortran_st_inquire");
+  const auto flush = library.find<void(std::int32_t*)>("_gfortran_flush_i4");
   for (const WrittenFile& file : files) {
     // The two standard units may have one file.
     std::int32_t unit = file.descriptor == STDOUT_FILENO ? 6 : 0;
@@ -89,14 +75,9 @@ void flush_units_of(void* library, const std::vector<WrittenFile>& files) {
 void flush_fortran_units() {
   std::array<void*, 16> default_handler{};
   if (&flush_flang_units != nullptr) flush_flang_units(default_handler.data());
-  std::vector<std::string> paths;
-  for_each_libgfortran([&](const dl_phdr_info& copy) { paths.emplace_back(copy.dlpi_name); });
-  for (const std::string& path : paths) {
-    if (path.find(".so.5") == path.npos) continue;  // since gfortran 8
-    void* library = dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
-    if (library == nullptr) continue;
-    flush_units_of(library, written_files());
-    dlclose(library);
+  for (const Library& copy : Library::all("libgfortran", "_gfortran_flush_i4")) {
+    if (copy.path().find(".so.5") != std::string::npos)  // since gfortran 8
+      flush_units_of(copy, written_files());
   }
 }
 
@@ -105,7 +86,7 @@ void close_fortran_units() {
   const rlimit no_files{};  // a thread that writes on would open its unit anew, and truncate it
   setrlimit(RLIMIT_NOFILE, &no_files);
   if (&_FortranAProgramEndStatement != nullptr) _FortranAProgramEndStatement();
-  for_each_libgfortran([](const dl_phdr_info& copy) {
+  for_each_library("libgfortran", [](const dl_phdr_info& copy) {
     const auto destructors = destructors_of(copy);
     for (auto each = destructors.rbegin(); each != destructors.rend(); ++each) (*each)();
   });
