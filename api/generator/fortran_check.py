@@ -44,11 +44,22 @@ def must_be_narrow(parameter: Parameter, procedure: Procedure) -> bool:
     return is_default and (parameter.is_array or parameter.is_output or parameter.kind == "Status")
 
 
+def must_be_wide(parameter: Parameter, procedure: Procedure) -> bool:
+    """MPI only hands an extra state back, so programs that have none pass a plain 0."""
+    if parameter.is_buffer or is_callback(parameter.kind) or parameter.name == "extra_state":
+        return False
+    return type_of(parameter.kind, procedure).startswith("integer(kind=")
+
+
+def bits(flags: Sequence[bool]) -> str:
+    return bin(sum(1 << place for place, flag in enumerate(flags) if flag))
+
+
 def integer_rows(description: Description) -> Iterator[str]:
     for routine in description.routines:
         for procedure in procedures(routine)[:1]:
             if "returns" not in routine.marks:
                 narrow = [must_be_narrow(each, procedure) for each in procedure.parameters]
                 narrow.append(True)  # ierror
-                places = sum(1 << place for place, is_narrow in enumerate(narrow) if is_narrow)
-                yield f'{{"{routine.name.lower()}", {places:#b}}},'
+                wide = [must_be_wide(each, procedure) for each in procedure.parameters]
+                yield f'{{"{routine.name.lower()}", {{{bits(narrow)}, {bits(wide)}}}}},'

@@ -1,4 +1,4 @@
-// Finds the 8-byte integers of -fdefault-integer-8 in calls that have no interface to refuse them.
+// Finds integers of the wrong kind in calls that have no interface to refuse them.
 #pragma once
 
 #include "fortran/check/rules.hpp"

@@ -24,18 +24,20 @@ bool is_include(Text line) {
 
 bool names_mpi(Text line) { return contains(line, "mpi_") || contains(line, "mpix_"); }
 
-bool passes_buffer(Text line) {
+bool passes_buffer_or_address(Text line) {
   for (std::size_t at = 0; (at = line.find("mpi", at)) != Text::npos; ++at) {
     const Text rest = line.substr(at);
     const Text name = rest.substr(0, rest.find_first_not_of("abcdefghijklmnopqrstuvwxyz_"));
-    if (routine_named(name) != nullptr || name == "mpi_f_sync_reg") return true;
+    if (routine_named(name) != nullptr || name == "mpi_f_sync_reg" ||
+        integer_places(name).wide.any())
+      return true;
   }
   return false;
 }
 
-// Most files of a model give MPI no buffer, and need not be parsed twice.
+// Most files of a model give MPI no buffer or 8-byte integer, and need not be parsed twice.
 bool needs_check(const Compiler& compiler, const std::string& source) {
-  const auto matters = compiler.widens_integers() ? names_mpi : passes_buffer;
+  const auto matters = compiler.widens_integers() ? names_mpi : passes_buffer_or_address;
   std::ifstream file(source);
   for (std::string line; std::getline(file, line);) {
     for (char& letter : line) letter = static_cast<char>(std::tolower(letter));
@@ -46,6 +48,7 @@ bool needs_check(const Compiler& compiler, const std::string& source) {
 
 Certainty certainty_under(const Compiler& compiler, const Finding& finding) {
   if (finding.needs_wider_integers && !compiler.widens_integers()) return Certainty::kNo;
+  if (finding.needs_default_integers && compiler.widens_integers()) return Certainty::kNo;
   if (finding.needs_wider_reals && !compiler.widens_reals()) return Certainty::kLikely;
   if (finding.last_version == 0 || compiler.major_version() <= finding.last_version) {
     return finding.certainty;

@@ -23,13 +23,12 @@ const Routine* routine_named(Text name) {
   return found != routines.end() ? &*found : nullptr;
 }
 
-bool needs_narrow_integer(Text name, std::size_t place) {
-  static const std::unordered_map<Text, std::uint32_t> places{
-  // a bit for each
+IntegerPlaces integer_places(Text name) {
+  static const std::unordered_map<Text, IntegerPlaces> places{
 #include "fortran/check/integers.inc"
   };
   const auto found = places.find(generic_name(name));
-  return found != places.end() && place < 32 && (found->second >> place & 1U) != 0;
+  return found != places.end() ? found->second : IntegerPlaces{};
 }
 
 const Routine* routine_of(const Call& call) {

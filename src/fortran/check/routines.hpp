@@ -1,6 +1,8 @@
 // The buffers and integers that MPI's routines take. The tables are generated from api/.
 #pragma once
 
+#include <bitset>
+
 #include "fortran/check/dump.hpp"
 
 namespace tidelock::fortran::check {
@@ -32,8 +34,14 @@ Text generic_name(Text name);
 // These are null if it is not MPI's, or takes no buffer.
 const Routine* routine_named(Text name);
 const Routine* routine_of(const Call& call);
-// Whether it is an array of 4-byte integers or logicals, or one that is written. The start of a
-// wider scalar reads as the same value.
-bool needs_narrow_integer(Text name, std::size_t place);
+
+// A bit for each argument.
+struct IntegerPlaces {
+  // An array of 4-byte integers or logicals, or one that is written. The start of a wider scalar
+  // reads as the same value.
+  std::bitset<32> narrow;
+  std::bitset<32> wide;  // an address, an offset or a long count
+};
+IntegerPlaces integer_places(Text name);
 
 }  // namespace tidelock::fortran::check

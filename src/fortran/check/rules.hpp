@@ -17,7 +17,8 @@ struct Finding {
   bool is_mended = false;
   bool needs_wider_reals =
       false;  // it is only likely, unless an option such as -fdefault-real-8 is given
-  bool needs_wider_integers = false;  // it counts only under -fdefault-integer-8
+  bool needs_wider_integers = false;    // it counts only under -fdefault-integer-8
+  bool needs_default_integers = false;  // and this only without it
 };
 
 // A call of the program's own procedure is followed if that is in one of the dumps.
