@@ -15,6 +15,7 @@ namespace {
 // An entry as it stands on its line, where the settings come in any order.
 struct Written : HostEntry {
   bool has_slots = false;
+  bool has_most_slots = false;
 };
 
 Rank parse_slots(std::string_view text) {
@@ -77,6 +78,7 @@ constexpr std::array kSettings{
             [](Written& entry, const std::string& value) { set_slots(entry, value); }},
     Setting{"max_slots max-slots",
             [](Written& entry, const std::string& value) {
+              entry.has_most_slots = true;
               if (!entry.has_slots) entry.slots = parse_slots(value);
             }},
     Setting{"port",
@@ -247,6 +249,20 @@ std::vector<HostEntry> parse_host_list(const std::string& text, std::string_view
     throw UserError(formatted("{}: {}", source, error.what()));
   }
   return those_with_slots(entries, source);
+}
+
+HostEntry parse_host_line(const std::string& line, std::string_view source) {
+  std::vector<Written> written;
+  try {
+    written = parse_line(line, false);
+  } catch (const UserError& error) {
+    throw UserError(formatted("{} takes one host: {}", source, error.what()));
+  }
+  std::vector<HostEntry> hosts = DistinctHosts(those_with_slots(written, source)).hosts;
+  if (hosts.size() != 1) throw UserError(formatted("{} takes one host", source));
+  if (written.size() == 1 && !written[0].has_slots && !written[0].has_most_slots)
+    hosts[0].slots = 0;
+  return hosts[0];
 }
 
 DistinctHosts::DistinctHosts(const std::vector<HostEntry>& entries) {

@@ -26,6 +26,9 @@ struct HostEntry {
 std::vector<HostEntry> parse_hostfile(std::string_view text, std::string_view source);
 std::vector<HostEntry> parse_host_list(const std::string& text, std::string_view source);
 
+// One line of a hostfile that has others too, but with no slots if it gives no count.
+HostEntry parse_host_line(const std::string& line, std::string_view source);
+
 // Entries with the same name and port are one host, which has the slots of them all.
 struct DistinctHosts {
   // Throws UserError if the entries of a host contradict each other.

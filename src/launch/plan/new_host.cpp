@@ -81,9 +81,7 @@ Host locate_new_host(const Plan& plan, const std::string& text) {
     host.local = true;
     return host;
   }
-  const std::vector<HostEntry> entries = parse_hostfile(text, "tidelock add");
-  if (entries.size() != 1) throw UserError("tidelock add takes one host");
-  const HostEntry& entry = entries[0];
+  const HostEntry entry = parse_host_line(text, "tidelock add");
   Host host = new_host_called(plan, with_port(entry.name, entry.port));
   // A host may return with another address. The name of a stand-in has none.
   if (!host.local || (!plan.stand_ins && !entry.name.starts_with(host_name() + "-m")))
@@ -93,9 +91,7 @@ Host locate_new_host(const Plan& plan, const std::string& text) {
   recall_domain(plan, host);
   if (!entry.failure_domain.empty()) host.failure_domain = entry.failure_domain;
   if (entry.port != 0) host.address.port = entry.port;
-  if (entry.slots > 1 || split_host(text.substr(text.find('@') + 1)).second == "1" ||
-      text.find("slots=") != std::string::npos)
-    host.slots = entry.slots;
+  if (entry.slots > 0) host.slots = entry.slots;
   return host;
 }
 

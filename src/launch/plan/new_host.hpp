@@ -12,7 +12,7 @@ Host new_host_called(const Plan& plan, const std::string& name);
 // For a host that has its address. One that returns under a new name is still in its old domain.
 void recall_domain(const Plan& plan, Host& host);
 
-// For the launcher to start. `text` is [USER@]HOST[:SLOTS], or empty for a stand-in on the
+// For the launcher to start. `text` is a hostfile's line, or empty for a stand-in on the
 // launcher's own host. Throws UserError.
 Host locate_new_host(const Plan& plan, const std::string& text);
 
