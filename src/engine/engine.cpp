@@ -175,6 +175,9 @@ class Loop final : public Engine, Machine::Host {
   protocol::MachineHealth health(MachineId id) const override { return machine_.health(id); }
   protocol::LinkLoad link_load() override { return machine_.link_load(); }
   void set_draining(MachineId id, bool draining) override { machine_.set_draining(id, draining); }
+  void announce_member_order(std::uint32_t member, std::uint32_t order) override {
+    machine_.announce_member_order(member, order);
+  }
   const wire::WaitNotice& wait_notice(Rank rank) override { return local(rank).wait_notice(); }
   const wire::TimeAccount* time_account(Rank rank) override {
     return ports_.find(rank) != nullptr ? &local(rank).time_account() : nullptr;

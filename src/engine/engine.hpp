@@ -112,6 +112,7 @@ class Engine {
   virtual protocol::MachineHealth health(MachineId machine) const = 0;
   virtual protocol::LinkLoad link_load() = 0;
   virtual void set_draining(MachineId machine, bool draining) = 0;
+  virtual void announce_member_order(std::uint32_t member, std::uint32_t order) = 0;
   virtual const wire::WaitNotice& wait_notice(Rank rank) = 0;
   virtual const wire::TimeAccount* time_account(Rank rank) = 0;  // null if it has no mailbox
   virtual wire::Traffic<std::uint64_t> traffic() = 0;

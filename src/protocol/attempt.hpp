@@ -118,6 +118,8 @@ class AttemptScheduler {
   // Every machine is told the same, in the same order. One that joins is first told all so far.
   virtual void started(const AttemptStart& start) = 0;
   virtual void ended(AttemptId id, const AttemptResult& result) = 0;
+  // See ensemble::Holds.
+  virtual void member_ordered(std::uint32_t /*member*/, std::uint32_t /*order*/) {}
 
   // The lowest live machine of a majority leads: it is asked the questions below, and records the
   // results. Its predecessor may have left any of them unrecorded. Two may lead for a moment.

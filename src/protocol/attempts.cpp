@@ -56,6 +56,14 @@ void Machine::attempt_changed(WorldId world) {
   post([=, this] { attempts_due_.insert(world); });
 }
 
+void Machine::announce_member_order(std::uint32_t member, std::uint32_t order) {
+  tell_membership(&Membership::announce_member_order, member, order);
+}
+
+void Machine::member_ordered(std::uint32_t member, std::uint32_t order) {
+  if (is_ensemble()) post([=, this] { attempts_->scheduler().member_ordered(member, order); });
+}
+
 bool Machine::is_first_machine_of(WorldId world) const {
   return directory_.is_on(directory_.world(world).first, self_);
 }

@@ -128,6 +128,7 @@ class Machine : Membership::Host,
   const MachineHealth& health(MachineId machine) const { return peers_[machine].health; }
   LinkLoad link_load() { return monitor_.link_load(); }
   void set_draining(MachineId machine, bool draining);
+  void announce_member_order(std::uint32_t member, std::uint32_t order);
 
   // The first ranks have an error handler from their start, and so even before MPI_Init.
   void note_initial_handler();
@@ -318,6 +319,7 @@ class Machine : Membership::Host,
   bool is_ensemble() const override { return attempts_ != nullptr; }
   void attempt_added(WorldId id);
   void attempt_changed(WorldId world) override;
+  void member_ordered(std::uint32_t member, std::uint32_t order) override;
   void attempt_ended(WorldId world, const AttemptResult& result) override;
   bool is_first_machine_of(WorldId world) const;
   std::optional<AttemptState> state_of_attempt(const LocalWorld& world);

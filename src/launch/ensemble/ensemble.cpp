@@ -85,7 +85,6 @@ protocol::checkpoint::Disk& Ensemble::begin() {
 }
 
 void Ensemble::ended(protocol::AttemptId id, const protocol::AttemptResult& result) {
-  holds_.ended(id, result);
   scheduler_->ended(id, result);
   const ensemble::Member& member = scheduler_->history().members[id.member];
   const ensemble::Attempt& attempt = member.attempts.back();

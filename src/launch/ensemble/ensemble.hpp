@@ -29,7 +29,6 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   void start(engine::Engine& engine) { last_writes_.emplace(plan_, self_, engine, kLastWrites); }
 
   void started(const protocol::AttemptStart& start) override {
-    holds_.started(start.id);
     disk_->closing = false;
     if (last_writes_) last_writes_->abandon();
     scheduler_->started(start);
@@ -48,8 +47,9 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
 
   const ensemble::History& history() const { return scheduler_->history(); }
   const ensemble::Holds& holds() const override { return holds_; }
-  // member_orders.cpp has these two.
-  Json take_order(const Json& request);
+  // member_orders.cpp has these three.
+  Json take_order(const Json& request, engine::Engine& engine);
+  void member_ordered(std::uint32_t member, std::uint32_t order) override;
   Strings held_members() const;
 
   // An answer, which comes once, must end the job at once.

@@ -144,7 +144,7 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
   }
   if (type == "member") {
     point("taking_member_order");
-    return ensemble_ != nullptr ? ensemble_->take_order(request)
+    return ensemble_ != nullptr ? ensemble_->take_order(request, engine_)
                                 : Json{{"error", "only a run of tidelock ensemble has members"}};
   }
   if (type == "follow") {

@@ -464,7 +464,7 @@ void Attempts::watch(WorldId world, const Attempt& attempt) {
   if (is_closed_) {
     engine_->stop_attempt(world, AttemptCause::kStopped, host + " had SIGTERM");
   } else if (share_->holds().must_stop(
-                 protocol::AttemptId::of(engine_->directory().world(world)))) {
+                 protocol::AttemptId::of(engine_->directory().world(world)).member)) {
     engine_->stop_attempt(world, AttemptCause::kStopped, protocol::ensemble::Holds::kReason);
   } else if (health.draining) {
     engine_->stop_attempt(world, AttemptCause::kDrained, host + " is draining");

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "launch/system/text.hpp"
+#include "protocol/attempt.hpp"
 #include "protocol/ensemble/holds.hpp"
 
 namespace tidelock::launch {

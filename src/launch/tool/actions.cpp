@@ -5,9 +5,12 @@
 #include "launch/link/survey.hpp"
 #include "launch/watch/printable.hpp"
 #include "launch/watch/words.hpp"
+#include "protocol/ensemble/holds.hpp"
 
 namespace tidelock::launch {
 namespace {
+
+using protocol::ensemble::Hold;
 
 constexpr Time kStopWithin = 10s;
 constexpr double kDefaultPauseSeconds = 10;
@@ -52,38 +55,46 @@ void give_order(const Contact& contact, const std::vector<MachineId>& machines, 
       formatted("cannot ask {}: {}", name_in(contact.job, machines[0]), first.trouble()), 1);
 }
 
-// Any machine may come to lead, so all are told. Returns whether one of them held the member back.
-bool order_for_member(const Contact& contact, const std::string& member, const char* order) {
+// Returns the member's last order. Each is taken by a majority, so one of these machines has it.
+std::uint32_t ask_about_member(const Contact& contact, const Json& request) {
   const std::vector<MachineId> machines = contact.machines_in({"live", "unreachable"});
   engine::Poller poller;
   Survey survey(poller, contact.key, contact.callees(machines));
-  survey.ask("member", {{"member", member}, {"order", order}});
+  survey.ask("member", request);
   survey.wait_through_queues(kAnswerWithin);
-  bool was_held = false;
+  std::uint32_t last_order = 0;
   std::size_t heard = 0;
   for (const Survey::Respondent& each : survey.respondents()) {
     if (each.answers.empty()) continue;
     if (each.answers[0].contains("error")) throw UserError(printable(each.answers[0]["error"]), 1);
-    was_held |= each.answers[0].at("was_held").get<bool>();
+    last_order = std::max(last_order, each.answers[0].at("last_order").get<std::uint32_t>());
     ++heard;
   }
   if (2 * heard <= machines.size())
     throw UserError("most of the run's machines did not answer; give the order again", 1);
-  return was_held;
+  return last_order;
+}
+
+// It is numbered here, so that a machine that reads it late cannot take it for a new one.
+std::uint32_t order_member(const Contact& contact, const std::string& member, std::uint32_t last,
+                           Hold hold) {
+  return ask_about_member(contact, {{"member", member}, {"order", order_after(last, hold)}});
 }
 
 }  // namespace
 
 std::string stop_member(const Contact& contact, const std::string& member) {
-  order_for_member(contact, member, "stop");
+  order_member(contact, member, ask_about_member(contact, {{"member", member}}), Hold::kStopped);
   return formatted("member {} is stopped and held back", printable(member));
 }
 
 std::string resume_member(const Contact& contact, const std::string& member) {
-  if (!order_for_member(contact, member, "spare"))
+  std::uint32_t last = ask_about_member(contact, {{"member", member}});
+  if (protocol::ensemble::hold_of(last) == Hold::kResumed)
     return formatted("member {} was not held back", printable(member));
+  last = order_member(contact, member, last, Hold::kSpared);
   point("resuming_member");
-  order_for_member(contact, member, "resume");
+  order_member(contact, member, last, Hold::kResumed);
   return formatted("member {} is resumed", printable(member));
 }
 

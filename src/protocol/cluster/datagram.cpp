@@ -335,6 +335,8 @@ bool is_valid(const NewsItem& item, const Directory& directory) {
     case NewsItem::Kind::kStall:
     case NewsItem::Kind::kCleared:
       return item.subject < machines && (item.detail >> 32) < machines;
+    case NewsItem::Kind::kMemberOrder:
+      return true;
   }
   return false;
 }

@@ -150,6 +150,7 @@ struct NewsItem {
     kLeft,         // subject: a rank that has ended without failing, while its world has not
     kClosed,       // subject: a machine that is about to be ended, and takes no more ranks
     kUnannounced,  // subject: a rank whose End came long ago, and whose kRankFailed has not
+    kMemberOrder,  // subject: a member of the ensemble; version: the order, as in ensemble::Holds
     kCheckpoints,  // the job has saved or restored
   };
   Kind kind{};

@@ -119,6 +119,10 @@ struct Membership::Parts {
       calls.emplace_back([=, this] { host.machine_established(item.subject, item.version); });
       return;
     }
+    if (item.kind == NewsItem::Kind::kMemberOrder) {
+      calls.emplace_back([=, this] { host.member_ordered(item.subject, item.version); });
+      return;
+    }
     if (item.kind == NewsItem::Kind::kUnannounced) {
       calls.emplace_back([=, this] { host.death_unannounced(item.subject); });
       return;
@@ -429,6 +433,12 @@ void Membership::trial_passed(std::uint64_t trials, Time now) {
 void Membership::announce_draining(MachineId machine, bool draining, Time now) {
   const auto item = parts_->gossip.health().set_draining(machine, draining);
   if (item && parts_->termination.is_running()) parts_->gossip.learn(*item, now);
+  parts_->settle(now);
+}
+
+void Membership::announce_member_order(std::uint32_t member, std::uint32_t order, Time now) {
+  if (parts_->termination.is_running())
+    parts_->gossip.learn({NewsItem::Kind::kMemberOrder, member, 0, order}, now);
   parts_->settle(now);
 }
 

@@ -183,6 +183,7 @@ class Membership {
     virtual bool is_ensemble() const { return false; }
     virtual void attempt_changed(WorldId /*world*/) {}  // one that has ranks here may have
     virtual void attempt_ended(WorldId /*world*/, const AttemptResult& /*result*/) {}
+    virtual void member_ordered(std::uint32_t /*member*/, std::uint32_t /*order*/) {}
 
     // Comes before the directory has that many. It may not call back.
     virtual void make_room_for_machines(std::size_t /*total*/) {}
@@ -283,6 +284,7 @@ class Membership {
   // For a rank whose own machine has not announced its failure in time.
   void pass_on_death(Rank rank, Time now);
   void announce_draining(MachineId machine, bool draining, Time now);
+  void announce_member_order(std::uint32_t member, std::uint32_t order, Time now);
   void announce_slowness(const Slowness& slowness, Time now);  // of this machine
 
   // News from this machine's ranks, for every machine.

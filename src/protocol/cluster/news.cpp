@@ -24,7 +24,7 @@ std::uint64_t digest_of(const NewsItem& item) {
 
 bool News::add(const NewsItem& item) {
   if (known_.contains(item) || dropped_.contains(item)) return false;
-  if (item.kind == NewsItem::Kind::kRank) {
+  if (item.kind == NewsItem::Kind::kRank || item.kind == NewsItem::Kind::kMemberOrder) {
     const auto other = known_.find(Order::Start(item.kind, item.subject, item.detail));
     if (other != known_.end()) {
       if (other->first.version > item.version) return false;

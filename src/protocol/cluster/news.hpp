@@ -33,7 +33,7 @@ class News {
   };
   using Items = std::map<NewsItem, Entry, Order>;
 
-  // Returns whether the item is new. One of the kind kRank replaces its lower versions.
+  // Returns whether the item is new. A kRank or kMemberOrder replaces its lower versions.
   bool add(const NewsItem& item);
   // The caller must not add them again, or the logs would never seem the same. Items of the kind
   // `but` stay, and take no time.
