@@ -103,6 +103,13 @@ def test_wide_integers_are_refused_in_a_file_with_no_buffer(mpifort, tmp_path):
     assert mpifort("--check", "rank.f90").stderr == ""
 
 
+def test_short_integers_are_refused_in_a_file_with_no_buffer(mpifort, tmp_path):
+    (tmp_path / "step.f90").write_text("call MPIX_State_offer(icomm, 'tide', iloop, i)\nend\n")
+    result = mpifort("--check", "step.f90")
+    assert result.stderr.startswith("step.f90:1: error: argument 3 of mpix_state_offer is a short")
+    assert "short" not in mpifort("--check", "-fdefault-integer-8", "step.f90").stderr
+
+
 def test_the_compiler_reports_a_syntax_error_once(mpifort, tmp_path):
     (tmp_path / "halo.f").write_text(WRONG % "(")
     result = mpifort("--check", "halo.f")

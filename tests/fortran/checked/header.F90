@@ -145,3 +145,29 @@ subroutine sometimes(n)
     POST(field(1, :)) ! error
   end select
 end subroutine
+
+subroutine short_integers(given)
+  implicit none
+  include 'mpif.h'
+  integer :: given, step, e, pair(2), shared, file
+  integer(MPI_COUNT_KIND) :: long
+  equivalence (shared, long)
+  call MPIX_State_restore(MPI_COMM_SELF, 'tide', long, e)
+  call MPIX_State_offer(MPI_COMM_SELF, 'tide', int(step, 8), e)
+  call MPIX_State_offer(MPI_COMM_SELF, 'tide', step + long, e)
+  call MPIX_State_offer(MPI_COMM_SELF, 'tide', 2 * long - step, e)
+  call MPIX_State_offer(MPI_COMM_SELF, 'tide', step * 2_8, e)
+  call MPI_File_seek(file, 0_MPI_OFFSET_KIND, MPI_SEEK_SET, e)
+  call MPI_File_seek(file, MPI_DISPLACEMENT_CURRENT, MPI_SEEK_SET, e)
+  call MPI_Address(pair, step, e)
+  call MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, MPI_COMM_NULL_DELETE_FN, step, 0, e)
+  call MPIX_State_restore(MPI_COMM_SELF, 'tide', step, e) ! error
+  call MPIX_State_offer(MPI_COMM_SELF, 'tide', step, e) ! error
+  call MPIX_State_offer(MPI_COMM_SELF, 'tide', 2 * step + 1, e) ! error
+  call MPIX_State_protect('pair', pair, 2, MPI_INTEGER, e) ! error
+  call MPI_File_seek(file, 0, MPI_SEEK_SET, e) ! error
+  call MPI_Get_address(pair, step, e) ! error
+  call MPI_Get_address(pair, pair, e) ! warning
+  call MPI_Get_address(pair, given, e) ! warning
+  call MPI_Get_address(pair, shared, e) ! warning
+end subroutine

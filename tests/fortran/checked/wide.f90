@@ -12,6 +12,7 @@ subroutine wide_integers(n)
   call MPI_Type_create_hindexed(2, narrow, places, MPI_INTEGER8, q, e)
   call MPI_Type_indexed(2, ones, [0_4, q], MPI_INTEGER8, q, e)
   call MPI_Type_indexed(2, int(wide, 4), narrow(1:n), MPI_INTEGER8, q, e)
+  call MPI_File_seek(q, 0, 0, e)
   call mpi_own_routine(wide, n)
   call MPI_Type_indexed(2, narrow, wide, MPI_INTEGER8, q, e) ! error
   call MPI_Type_indexed(2, narrow, [0, 1], MPI_INTEGER8, q, e) ! error
