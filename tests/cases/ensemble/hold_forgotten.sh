@@ -12,4 +12,4 @@ touch go-0; await '[[ -e runs/0/done ]]'
 for machine in 0 1 2; do tl drain $machine; done
 sleep 3; tl status; touch go; wait $run; status=$?
 cat out
-expect "75 0 1" "$status $(cd runs; echo *)"
+expect "75 0 1" "$status $(cd runs && echo *)"

@@ -1,4 +1,5 @@
-// A member that notes its start, and runs until the file go-MEMBER or go exists in the folder argv[1].
+// A member that notes its start, and runs until the file go-MEMBER or go exists in the folder
+// argv[1].
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>

@@ -1,8 +1,8 @@
 // Writes to a netCDF or HDF5 file, saves, and is killed. A second run must find what was written.
 // usage: data_files write|read classic|netcdf4|hdf5 VARIANT
-#include <hdf5.h>
-#include <mpi.h>
+#include <hdf5/serial/hdf5.h>
 #include <mpi-ext.h>
+#include <mpi.h>
 #include <netcdf.h>
 #include <pthread.h>
 #include <signal.h>

@@ -4,8 +4,7 @@
 format=$2 variants=("${@:3}")
 set -- "$1"
 . "$(dirname "$(realpath "$0")")/../lib/common.sh"
-read -ra libraries < <(pkg-config --cflags --libs netcdf hdf5-serial)
-"$BIN/mpicc" -O2 -fopenmp "$HERE/data_files.c" -o model "${libraries[@]}" || exit 2
+"$BIN/mpicc" -O2 -fopenmp "$HERE/data_files.c" -o model -lnetcdf -lhdf5_serial || exit 2
 for variant in "${variants[@]}"; do
   rm -f file
   got=$(job -n 1 ./model write "$format" "$variant" | grep 'saved\|failed'; ./model read "$format" "$variant")
