@@ -79,7 +79,7 @@ Finding check_datatype(const Call& call, const Routine& routine, const BufferArg
       (computes ||
        (count && *count * given->elements == variable->elements && variable->is_array)) &&
       (!variable->root->has("DUMMY") || contains(variable->root->shape, "AS_ASSUMED_SHAPE")) &&
-      !variable->root->has("EQUIVALENCE");
+      !variable->root->is_in_equivalence;
   return {
       .certainty = is_proven ? Certainty::kProven : Certainty::kLikely,
       .fault = fmt::format("has kind {}, but {} is for kind {}, whatever the compiler's options",

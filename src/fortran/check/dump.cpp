@@ -54,6 +54,8 @@ class Reader {
     symbol_ = nullptr;
     if (remove_prefix(line, "procedure name =")) {
       open_.back().scope->name = line;
+    } else if (remove_prefix(line, "Equivalence:")) {
+      note_equivalence(line);
     } else if (line == "code:") {
       in_code_ = true;
     } else if (in_code_) {
@@ -101,6 +103,16 @@ class Reader {
     symbol_->name = take_group(line);
     if (symbol_->name != name) open_.back().scope->renamed.emplace(symbol_->name, symbol_);
     if (in_code_) symbol_->associated_with = association_of(name);
+  }
+
+  // p:c(1), p:d
+  void note_equivalence(Text members) {
+    auto& symbols = open_.back().scope->symbols;
+    for (Text member : split(members, ',')) {
+      const Text name = take_until(member, "(");
+      const auto found = symbols.find(name.substr(name.find(':') + 1));
+      if (found != symbols.end()) found->second.is_in_equivalence = true;
+    }
   }
 
   // ASSOCIATE  r = p:y(1 , :) s = p:cells(FULL) % u

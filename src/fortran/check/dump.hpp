@@ -20,6 +20,7 @@ struct Symbol {
   Text shape;  // such as "2 [0] AS_EXPLICIT 0 3 1 4"; empty for a scalar
   Text dummies;
   Text associated_with;
+  bool is_in_equivalence = false;
   std::vector<Symbol> components;
 };
 

@@ -29,7 +29,7 @@ Finding check_wide_place(Text argument, const Scope& scope) {
     const Text type = variable->type;
     if (type != "INTEGER 4" && type != "INTEGER 2" && type != "INTEGER 1") return {};
     const Symbol& root = *variable->root;
-    const bool may_be_room = root.has("DUMMY") || root.has("EQUIVALENCE") || !root.shape.empty() ||
+    const bool may_be_room = root.has("DUMMY") || root.is_in_equivalence || !root.shape.empty() ||
                              root.type != type || root.has("POINTER") || root.has("CRAY-POINTEE");
     finding.certainty = may_be_room ? Certainty::kLikely : Certainty::kProven;
   } else if (!argument.starts_with('(')) {

@@ -114,7 +114,7 @@ int main(int argc, char** argv) {
   variant = argv[3];
   if (strcmp(argv[1], "read") == 0) {
     int last;
-    NC(nc_open("file", NC_WRITE, &file));
+    NC(nc_open("file", NC_NOWRITE, &file));
     NC(nc_get_var1_int(file, 0, (size_t[]){kRecords - 1}, &last));
     printf("%d\n", last);
     return nc_close(file);
