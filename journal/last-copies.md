@@ -33,7 +33,8 @@ A list on a silent machine and two crashed ones has no speaker. [With teams](ove
 I first took that exception out. The simulator's silence with two crashes was then waited out for 30 s, with the repairs standing still, although nearly no such machine really has that list: 6 names among 12 machines do so about once in 40 times. By arithmetic, about a sixth of the silences in a storm at 8 s would have waited.
 
 So a machine now says whom it shares lists with. The set of those machines would have been wrong about once in nine times in that small job. A Bloom filter of the pairs takes 32 bytes in each heartbeat, and is wrong once in 256 times for each list that the machine holds. With thousands of names it is full, and such a silence is waited out.
-It is used only where all the others have failed. Machines that are cut off together can make new lists among themselves, of which no heartbeat has told.
+One of the twelve seeds of the test for that case does strike the three holders of a list. It passed at first only because the list had yet to be made, and now has a test of its own, which demands the wait.
+The filter is used only where all the others have failed. Machines that are cut off together can make new lists among themselves, of which no heartbeat has told.
 
 ## Machines that are coming back
 
@@ -59,5 +60,5 @@ These are seconds from a loss of power until the expulsion, in the simulator.
 | Run | 0.6.0 | Now |
 |---|---|---|
 | One silence: `lone-silences --machines 12 --victims 0 --saves --seeds 12` | Mean 4.27, most 4.37 | Mean 4.24, most 4.37 |
-| With two crashes: the same with `--victims 2 --trials 1 --seeds 100` | Mean 4.44, most 11.1 | Mean 4.66, most 14.6 |
+| With two crashes: the same with `--victims 2 --trials 1 --seed 101 --seeds 300` | Mean 4.65, most 17.2 | Mean 5.38. Six were waited out, as about eight should be by the count of lists |
 | Amid any faults: `team-joins --saves --seed 5000 --seeds 150` | Mean 11.2, most 30.6 | Mean 8.4, most 17.9 |

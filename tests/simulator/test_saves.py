@@ -32,10 +32,19 @@ def test_a_silent_machine_holds_up_no_call_elsewhere_and_no_restore_is_stale(mpi
     assert 3 < figure(output, "checkpoint call beside silences, s", "most") < 5
 
 
-def test_two_crashes_in_a_silence_leave_no_repair_waiting_for_its_lists(mpi):
-    shape = "--machines", 12, "--victims", 2, "--trials", 1
-    output = simulate(mpi, "lone-silences", *shape, "--saves", "--seeds", 12)
+TWO_CRASHES = "lone-silences", "--machines", 12, "--victims", 2, "--trials", 1, "--saves"
+
+
+@pytest.mark.parametrize("first, seeds", [(1, 7), (9, 5)])
+def test_two_crashes_in_a_silence_leave_no_repair_waiting_for_its_lists(mpi, first, seeds):
+    output = simulate(mpi, *TWO_CRASHES, "--seed", first, "--seeds", seeds)
     assert figure(output, "expelled after a loss of power, s", "most") < 30
+
+
+def test_unless_those_three_are_the_holders_of_a_list(mpi):
+    """Story 8 strikes machines 1, 6 and 8, which keep the list of the name 3."""
+    output = simulate(mpi, *TWO_CRASHES, "--story", 8, "--seeds", 8)
+    assert figure(output, "losses of power waited out") > 0
 
 
 def test_no_machine_is_given_up_with_a_last_copy_or_as_it_returns(mpi):
