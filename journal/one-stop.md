@@ -44,7 +44,7 @@ Each machine adds the longest gap between meetings, its longest save, and the ti
 
 ## The crossings
 
-`state/test_stopping_crossed.py` stops a model with an output server under five launchers, by three ways of signalling, with and without a wrapper, a pipe and teams. It then resumes it, and compares with a run that was never stopped. The first run of all 104 crossings had four failures, all of the test: under `srun`, a script's own status is its task's.
+`state/test_stopping_crossed.py` stops a model with an output server under five launchers, by three ways of signalling, with and without a wrapper, a pipe and teams. It then resumes it, and compares with a run that was never stopped. The first run of all 104 crossings had four failures, all of the test: under `srun`, a script's own status is its task's. All 104 passed once that was mended.
 
 ## Not done
 
