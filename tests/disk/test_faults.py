@@ -17,6 +17,10 @@ from harness.process import eventually
 QUICK = ["--expel-after", "5"]
 
 
+class StaysClosed(AssertionError):
+    """A queue hands out no more tasks."""
+
+
 def system(*command):
     return subprocess.run(command, check=True, capture_output=True, text=True).stdout
 
@@ -57,14 +61,18 @@ def test_a_full_disk_spoils_nothing_and_fails_the_job_at_its_end(folder, mount):
     assert folder.steps() == {"a": 3}
 
 
+def use_up_files(folder):
+    with contextlib.suppress(OSError):
+        for number in range(60):
+            (folder.path / f"filler{number}").touch()
+
+
 @for_kinds()
 def test_a_drop_that_the_disk_has_no_room_for_drops_nothing(folder, mount):
     mount("-t", "tmpfs", "-o", "nr_inodes=60", "tmpfs")
     job = folder.session()
     assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
-    with contextlib.suppress(OSError):
-        for number in range(60):
-            (folder.path / f"filler{number}").touch()
+    use_up_files(folder)
     assert job.ask("drop:a", "restore:a") == ["no_space", "1"]
     if folder.kind == "queue":
         assert job.ask("make:a") == ["task 0"]
@@ -72,6 +80,22 @@ def test_a_drop_that_the_disk_has_no_room_for_drops_nothing(folder, mount):
     for path in folder.path.glob("filler*"):
         path.unlink()
     assert folder.steps() == {"a": 1}
+
+
+@pytest.mark.xfail(reason="a known issue", raises=StaysClosed, strict=True)
+@for_kinds("queue")
+def test_a_queue_stays_open_if_the_disk_fills_during_its_drop(folder, mount, points):
+    mount("-t", "tmpfs", "-o", "nr_inodes=60", "tmpfs")
+    closed = points.hold("queue_closed")
+    job = folder.session()
+    assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
+    job.tell("drop:a")
+    closed.wait()
+    use_up_files(folder)
+    closed.release()
+    assert job.answer() == "no_space" and job.ask("restore:a") == ["1"]
+    if job.ask("make:a") != ["task 0"]:
+        raise StaysClosed
 
 
 def test_a_folder_that_is_not_shared_is_refused_before_any_rank_starts(folder, mount, network, mpi):

@@ -30,11 +30,11 @@ int try_open(const char* name) {
   return error;
 }
 
+// It counts once the catalog lists it, a moment after its file is there.
 bool has_image() {
-  for (const auto& file : std::filesystem::directory_iterator(option("folder", ""))) {
-    if (file.path().filename().string().starts_with("window-")) return true;
-  }
-  return false;
+  std::ostringstream catalog;
+  catalog << std::ifstream(option("folder", "") + "/catalog-2").rdbuf();
+  return catalog.str().find("shared") != std::string::npos;
 }
 
 }  // namespace

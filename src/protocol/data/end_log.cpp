@@ -35,6 +35,7 @@ void EndLog::add(const End& end, Bytes tail) {
   if (end.of == End::Of::kWindow) windows_[end.subject].is_logged = true;
   const int rounds = end.of == End::Of::kWindow ? windows_[end.subject].rounds : 0;
   log_[logged_] = {end, {tail.begin(), tail.end()}, rounds};
+  ++ends_logged_;
   ++logged_;
   context_.host.end_logged();
 }
@@ -46,6 +47,7 @@ void EndLog::look_for_deaths() {
     const std::lock_guard lock(mutex_);
     if (is_known(end) || !dying_.insert(rank).second) continue;
     log_[logged_].end = end;
+    ++ends_logged_;
     after_deaths_ = ++logged_;
     context_.host.end_logged();
   }

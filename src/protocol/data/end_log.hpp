@@ -45,7 +45,8 @@ class EndLog {
   // `is_gossiped` says whether this machine has had the news of a rank's or machine's End.
   void count_round(const std::function<bool(const wire::End&)>& is_gossiped);
   std::size_t kept();
-  std::size_t logged() const { return logged_.load(); }  // ever
+  std::size_t logged() const { return logged_.load(); }            // ever
+  std::size_t ends_logged() const { return ends_logged_.load(); }  // without the amendments
 
   // Takes in the directory's first `total` ranks.
   void add_ranks(std::size_t total);
@@ -77,6 +78,7 @@ class EndLog {
   const Context& context_;
   SparseTable<std::atomic<bool>> may_act_;  // by rank: it is neither fenced off nor erased
   std::atomic<std::size_t> logged_ = 0;
+  std::atomic<std::size_t> ends_logged_ = 0;
   std::atomic<std::size_t> after_deaths_ = 0;  // the position behind those that were looked for
 
   Mutex mutex_;

@@ -28,7 +28,7 @@ struct MirroredWindows::Parts final : mirror::Host {
   std::uint64_t failures() override {
     turn->stop_writing();
     data.ends().look_for_deaths();
-    return data.ends().logged();
+    return data.ends().ends_logged();
   }
   bool has_failed(Rank rank) override {
     return data.ends().is_rank(rank) && data.ends().is_fenced(rank);

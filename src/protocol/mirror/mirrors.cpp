@@ -30,6 +30,15 @@ Mirrors::Window* Mirrors::find(Rank target) {
 
 void Mirrors::mark(Window& window) {
   if (!std::exchange(window.is_due, true)) due_.push_back(window.id);
+  if (window.rests_with) wake(window);
+}
+
+void Mirrors::wake(Window& window) {
+  for (const MachineId machine :
+       std::exchange(window.rests_with, std::nullopt).value_or(std::vector<MachineId>())) {
+    if (--partners_at_rest_[machine] == 0) partners_at_rest_.erase(machine);
+  }
+  awake_.insert(window.id);
 }
 
 std::byte* Mirrors::space_for(MachineId to, const wire::Header& header) {
@@ -88,31 +97,47 @@ void Mirrors::receive(MachineId from, const wire::Record& note) {
   }
 }
 
-void Mirrors::watch_partners(const Window& window) {
-  if (!window.copy) return;
+std::vector<MachineId> Mirrors::partners_of(const Window& window) const {
+  if (!window.copy) return {};
   const std::vector<MachineId>& holders = window.placement.holders;
-  if (holders.front() != self_) return pings_.watch(holders.front());
-  for (const MachineId machine : std::span(holders).subspan(1)) pings_.watch(machine);
-  for (const MachineId machine : window.copy->replica.recruits()) pings_.watch(machine);
+  if (holders.front() != self_) return {holders.front()};
+  std::vector<MachineId> partners = window.copy->replica.recruits();
+  partners.insert(partners.end(), holders.begin() + 1, holders.end());
+  return partners;
 }
 
 void Mirrors::tick() {
   if (is_out_) return;
-  for (const Id id : in_use_) {
-    Window& window = windows_[id];
-    if (window.sender && window.sender->tick()) mark(window);
-    watch_partners(window);
-    note_standing(window);
-    if (window.deposed_at && around_.now - *window.deposed_at >= timing::kHarmless) {
-      window.deposed_at.reset();
-      review(window);
+  if (failures_ && *failures_ != host_.failures()) {
+    failures_.reset();
+    for (const Id id : in_use_) {
+      if (windows_[id].copy && windows_[id].copy->sequencer) wake(windows_[id]);
     }
-    if (!window.copy || !window.copy->sequencer) continue;
+  }
+  for (const Id id : std::vector(awake_.begin(), awake_.end())) tick(windows_[id]);
+  for (const auto& [machine, windows] : partners_at_rest_) pings_.watch(machine);
+  is_review_due_ |= pings_.tick();
+}
+
+void Mirrors::tick(Window& window) {
+  if (window.sender && window.sender->tick()) mark(window);
+  std::vector<MachineId> partners = partners_of(window);
+  for (const MachineId machine : partners) pings_.watch(machine);
+  note_standing(window);
+  if (window.deposed_at && around_.now - *window.deposed_at >= timing::kHarmless) {
+    window.deposed_at.reset();
+    review(window);
+  }
+  if (window.copy && window.copy->sequencer) {
+    if (!failures_) failures_ = host_.failures();
     window.copy->sequencer->tick();
     if (!window.copy->replica.recruits().empty()) review(window);
-    mark(window);
+    if (!window.copy->sequencer->is_at_rest()) mark(window);
   }
-  is_review_due_ |= pings_.tick();
+  if (window.is_due || window.deposed_at) return;
+  for (const MachineId machine : partners) ++partners_at_rest_[machine];
+  window.rests_with = std::move(partners);
+  awake_.erase(window.id);
 }
 
 void Mirrors::flush() {
@@ -125,7 +150,7 @@ void Mirrors::flush() {
     for (const Id id : std::exchange(due_, {})) {
       Window& window = windows_[id];
       window.is_due = false;
-      if (window.sender) window.sender->flush();
+      if (window.sender) window.sender->flush(directory_.machines());
       if (!window.copy) continue;
       // Before any answer leaves, or an end that followed it could find nothing to wait for.
       note_standing(window);

@@ -74,8 +74,10 @@ class Mirrors final : Post {
     bool is_at_risk = false;    // it has lost a copy, which is yet to be made again
     bool may_be_stale = false;  // since placements were lost, its name has not been found lost
     std::uint32_t fence = 0;  // the view without which a machine could serve an old copy, or zeros
-    std::optional<Time> deposed_at;   // as the host, not long ago
-    bool is_due = false;              // for a flush
+    std::optional<Time> deposed_at;  // as the host, not long ago
+    bool is_due = false;             // for a flush
+    // It gets no ticks until something happens to it. These machines are watched meanwhile.
+    std::optional<std::vector<MachineId>> rests_with;
     bool is_dropped_on_disk = false;  // which decides it
     Standing standing;                // as the record of unwritten names has it
     // Of its oldest change that the folder lacks: by the window's time, and by this machine's.
@@ -99,7 +101,9 @@ class Mirrors final : Post {
   Window* find(std::string_view name);
   Window* find(Rank target);
   void mark(Window& window);
-  void watch_partners(const Window& window);
+  void wake(Window& window);
+  std::vector<MachineId> partners_of(const Window& window) const;
+  void tick(Window& window);
   bool are_holders_gone(const Window& window) const;
   void note_standing(Window& window);
 
@@ -141,10 +145,14 @@ class Mirrors final : Post {
   bool has_lost_placements_ = false;
   std::uint32_t fence_wanted_ = 0;
   std::uint32_t fence_ = 0;
+  std::set<Id> unfenced_;  // that wait for more
 
   std::deque<Window> windows_;
-  std::map<std::string, Id, std::less<>> by_name_;  // the latest
-  std::set<Id> in_use_;                             // with a sender or a copy
+  std::map<std::string, Id, std::less<>> by_name_;     // the latest
+  std::set<Id> in_use_;                                // with a sender or a copy
+  std::set<Id> awake_;                                 // the others rest
+  std::map<MachineId, std::size_t> partners_at_rest_;  // and of how many windows
+  std::optional<std::uint64_t> failures_;  // that hosts at rest have followed, if there may be any
   std::map<Rank, std::set<Id>> used_by_;
   std::vector<Call> calls_;
   std::optional<Stored> stored_;              // by earlier jobs

@@ -26,12 +26,21 @@ void Mirrors::health_changed(MachineId machine, const MachineHealth& health) {
 void Mirrors::placed(const Placement& placement, std::uint32_t view) {
   Window* window = find(placement.name);
   if (window != nullptr && placement.version <= window->placement.version) return;
-  if (window == nullptr || window->placement.fate == Fate::kDropped ||
-      (window->placement.fate == Fate::kUnreadable && placement.fate == Fate::kRead)) {
+  if (window != nullptr && window->placement.fate == Fate::kUnreadable &&
+      placement.fate == Fate::kRead) {
+    // It gives way to a new one, to which any drop that is under way turns.
+    window->placement.fate = Fate::kDropped;
+    review(*window);
+    for (Call& call : calls_) {
+      if (call.dropped == window->id) call.dropped.reset();
+    }
+  }
+  if (window == nullptr || window->placement.fate == Fate::kDropped) {
     const auto id = static_cast<Id>(windows_.size());
     const bool may_be_stale = window != nullptr ? window->may_be_stale : has_lost_placements_;
     window = &windows_.emplace_back(Window{.id = id, .may_be_stale = may_be_stale});
     by_name_[placement.name] = id;
+    wake(*window);
   }
   const std::vector<MachineId>& old = window->placement.holders;
   const auto is_left_out = [&](MachineId id) {
@@ -50,12 +59,13 @@ void Mirrors::placed(const Placement& placement, std::uint32_t view) {
 // Returns whether that is so yet.
 bool Mirrors::await_fence(const Window& window) {
   if (window.fence > fence_wanted_) host_.fence(fence_wanted_ = window.fence);
+  if (window.fence > fence_) unfenced_.insert(window.id);
   return window.fence <= fence_;
 }
 
 void Mirrors::fenced(std::uint32_t view) {
   fence_ = view;
-  for (const Id id : in_use_) review(windows_[id]);
+  for (const Id id : std::exchange(unfenced_, {})) review(windows_[id]);
   serve_calls();
 }
 
@@ -125,6 +135,7 @@ void Mirrors::make_copy(Window& window) {
 
 void Mirrors::drop_copy(Window& window) {
   window.copy.reset();
+  wake(window);
   if (!window.sender) in_use_.erase(window.id);
   note_standing(window);
 }

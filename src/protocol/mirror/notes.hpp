@@ -34,6 +34,10 @@ enum class Note : std::uint32_t {
 inline constexpr std::size_t kLongestBody = wire::kMaxBodyBytes - 256;
 inline constexpr std::size_t kLongestTail = wire::record_bytes(kLongestBody);
 
+// A sender counts what it has under way in steps of this, and is told at once of each that is
+// taken.
+inline constexpr std::size_t kLoadStep = 128 * 1024;
+
 // From the host, followed by the entries of one batch.
 struct Append {
   static constexpr Note kNote = Note::kAppend;

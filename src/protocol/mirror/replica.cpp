@@ -195,6 +195,14 @@ void Replica::tell_commits() {
   }
 }
 
+bool Replica::is_at_rest() const {
+  return open_.empty() && committed_ >= last() &&
+         std::ranges::all_of(followers_, [this](const auto& each) {
+           return each.second.is_holder && !each.second.lacks_state() &&
+                  each.second.told >= committed_;
+         });
+}
+
 void Replica::commit() {
   Index held = last();
   Index sent = last();

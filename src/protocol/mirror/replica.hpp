@@ -56,6 +56,8 @@ class Replica {
   Index append(Bytes head, Bytes tail = {});
   Index committed() const { return committed_; }
   void tell_commits();  // to the followers that no batch has told
+  // Every holder knows that all is committed, and there is no recruit.
+  bool is_at_rest() const;
   // Nothing is committed while the holders are too few.
   void allow_commits(bool are_allowed) { may_commit_ = are_allowed; }
 

@@ -1,6 +1,7 @@
 #include "protocol/mirror/sender.hpp"
 
 #include "protocol/mirror/window_state.hpp"
+#include "protocol/rma/operation.hpp"
 #include "wire/mirror.hpp"
 
 namespace tidelock::protocol::mirror {
@@ -10,6 +11,19 @@ using wire::Kind;
 
 // Fewer answers than this may stay with the holders until the next request.
 constexpr Position kWorthANote = 4096;
+
+std::uint64_t share_among(std::size_t machines) {
+  constexpr std::uint64_t kForAll = 8 << 20;
+  return std::clamp<std::uint64_t>(kForAll / machines, 2 * kLoadStep, 4 << 20);
+}
+
+std::uint64_t fetched_by(const wire::Record& record) {
+  const auto header =
+      record.header.kind == Kind::kOperation ? record.as<wire::Operation>() : std::nullopt;
+  if (!header || !wire::reads(header->action)) return 0;
+  Operation& operation = Operation::scratch();
+  return operation.decode(record.body) ? operation.bytes() : 0;
+}
 
 }  // namespace
 
@@ -61,17 +75,26 @@ bool Sender::take(const wire::Record& from_rank) {
     case Kind::kSync:
     case Kind::kConfirm:
     case Kind::kRevokeDone:
-      std::ranges::copy(from_rank.body, requests_.append(from_rank.header));
+      std::ranges::copy(from_rank.body, append(from_rank.header, fetched_by(from_rank)));
       return true;
     default:
       return from_rank.header.kind == Kind::kNudge;
   }
 }
 
+std::byte* Sender::append(const wire::Header& header, std::size_t fetched) {
+  if (waiting_.empty() || waiting_.back().load >= kLoadStep) waiting_.emplace_back();
+  const std::size_t bytes = wire::record_bytes(header.body_bytes);
+  waiting_.back().load += bytes + fetched;
+  return wire::start_record(waiting_.back().records.extend(bytes), header);
+}
+
 void Sender::receive(Bytes body) {
   const auto answers = wire::take<Answers>(body);
   if (!answers) return;
   requests_.drop_before(answers->taken);
+  for (; !under_way_.empty() && under_way_.front().end <= answers->taken; under_way_.pop_front())
+    load_ -= under_way_.front().load;
   stamp_ = answers->stamp;
   owes_note_ |= answers->wants_echo != 0;
   const Position end = answers->position + body.size();
@@ -83,8 +106,13 @@ void Sender::receive(Bytes body) {
   }
 }
 
-void Sender::flush() {
+void Sender::flush(std::size_t machines) {
   sent_ = std::max(sent_, requests_.begin());
+  for (; !waiting_.empty() && load_ < share_among(machines); waiting_.pop_front()) {
+    requests_.append(waiting_.front().records.view());
+    under_way_.push_back({requests_.end(), waiting_.front().load});
+    load_ += waiting_.front().load;
+  }
   while (std::exchange(owes_note_, false) || sent_ < requests_.end()) {
     const Requests note{reign_, sent_, told_heard_ = heard_, stamp_};
     post_.send(to_, id_, note, requests_.take_note(sent_, requests_.end()));

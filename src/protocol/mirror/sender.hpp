@@ -1,8 +1,12 @@
 // One machine's stream of requests to one mirrored window, for all its ranks. After a takeover it
 // sends again what was not yet committed, and skips the answers that it has had. So its ranks see
 // only a delay.
+//
+// Every holder keeps a request until it is committed, and the answer until it is heard. So a
+// machine has only its share of those bytes under way, and the rest of its requests wait here.
 #pragma once
 
+#include <list>
 #include <set>
 
 #include "protocol/mirror/host.hpp"
@@ -19,10 +23,10 @@ class Sender {
   bool take(const wire::Record& from_rank);
   template <wire::Plain Body>
   void say_of(Rank user, const Body& body) {
-    wire::put(requests_.append(wire::header_for<Body>(user, target())), body);
+    wire::put(append(wire::header_for<Body>(user, target())), body);
   }
   void receive(Bytes body);
-  void flush();
+  void flush(std::size_t machines);  // in the job
   // Returns whether a flush is due.
   bool tick();
 
@@ -31,13 +35,29 @@ class Sender {
   std::set<Rank> users;  // that have opened the window, and not ended
 
  private:
+  // Some requests in a row. Their load is their bytes, and those that they fetch.
+  struct Waiting {
+    Buffer records;
+    std::size_t load = 0;
+  };
+  struct UnderWay {
+    Position end = 0;
+    std::size_t load = 0;
+  };
+
+  // Space for the record's body.
+  std::byte* append(const wire::Header& header, std::size_t fetched = 0);
+
   Host& host_;
   Post& post_;
   const Id id_;
   MachineId to_ = 0;
   Reign reign_ = 0;
 
-  Stream requests_;
+  std::list<Waiting> waiting_;
+  Stream requests_;  // that are under way
+  std::list<UnderWay> under_way_;
+  std::size_t load_ = 0;  // of those
   Position sent_ = 0;
   Position heard_ = 0;
   Position told_heard_ = 0;

@@ -14,8 +14,7 @@ Sequencer::Sequencer(const Surroundings& around, Replica& replica, WindowState& 
       reign_(reign),
       name_(placement.name),
       use_{placement.use},
-      appended_at_(around.now),
-      write_at_(around.now + timing::kWriteWindowEvery) {
+      appended_at_(around.now) {
   state_.listener = this;
   for (const auto& [machine, session] : state_.sessions()) session_changed(machine, true);
   for (const auto& [rank, user] : state_.users()) {
@@ -122,6 +121,12 @@ void Sequencer::tick() {
   owed_.clear();
 }
 
+bool Sequencer::is_at_rest() const {
+  return !state_.wants_tick() && awaited_.empty() && owed_.empty() && due_.empty() &&
+         marks_.empty() && !write_ && !state_.is_unwritten() && state_.syncs() == 0 &&
+         replica_.is_at_rest();
+}
+
 void Sequencer::flush() {
   Index awaited = 0;
   do {
@@ -134,7 +139,9 @@ void Sequencer::flush() {
     Outlet& outlet = outlets_[mark.machine];
     outlet.answers = mark.answers;
     outlet.taken = mark.taken;
-    (outlet.answers > outlet.answers_sent ? due_ : owed_).insert(mark.machine);
+    const bool is_due =
+        outlet.answers > outlet.answers_sent || outlet.taken - outlet.taken_sent >= kLoadStep;
+    (is_due ? due_ : owed_).insert(mark.machine);
   }
   for (const MachineId machine : std::exchange(due_, {})) send(machine);
 }

@@ -30,6 +30,8 @@ class Sequencer final : WindowState::Listener {
   void receive(MachineId from, Bytes body);
   void follow_machines();
   void tick();
+  // A tick would do nothing, unless a rank has failed.
+  bool is_at_rest() const;
   void flush();
   // An earlier job has left an image that cannot be read, so the window is lost.
   bool is_unreadable() const { return is_unreadable_; }
@@ -107,7 +109,7 @@ class Sequencer final : WindowState::Listener {
   std::vector<std::pair<MachineId, std::vector<std::byte>>> early_;  // requests, before the image
   bool is_unreadable_ = false;
   bool is_dropped_ = false;
-  Time write_at_;
+  std::optional<Time> write_at_;  // none while all is written
   std::optional<Write> write_;
   bool has_failed_to_write_ = false;
   const std::shared_ptr<bool> life_ = std::make_shared<bool>();

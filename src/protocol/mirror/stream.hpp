@@ -17,6 +17,8 @@ class Stream {
     return wire::start_record(bytes_.extend(wire::record_bytes(header.body_bytes)), header);
   }
 
+  void append(Bytes records) { std::ranges::copy(records, bytes_.extend(records.size())); }
+
   // As many whole records as one note holds. `from` is moved past them.
   Bytes take_note(Position& from, Position to) const {
     const Bytes all = bytes_.view().subspan(from - first_, to - from);

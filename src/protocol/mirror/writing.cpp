@@ -34,10 +34,11 @@ void Sequencer::read_image() {
 // An image is taken at once, and written when all that it has is committed.
 void Sequencer::follow_writes() {
   if (!around_.host.has_folder() || state_.awaits_image() || is_dropped_) return;
-  if (!state_.is_unwritten()) write_at_ = around_.now + timing::kWriteWindowEvery;
+  if (!write_at_) write_at_ = around_.now + timing::kWriteWindowEvery;
+  if (!state_.is_unwritten()) write_at_.reset();
   const Urgency urgency = around_.host.urgency();
   const bool is_due =
-      state_.is_unwritten() && (around_.now >= write_at_ || urgency == Urgency::kLast ||
+      state_.is_unwritten() && (around_.now >= *write_at_ || urgency == Urgency::kLast ||
                                 (urgency == Urgency::kSoon && !has_failed_to_write_));
   if (!write_ && (is_due || state_.syncs() > 0) && around_.images.is_open()) {
     write_at_ = around_.now + timing::kWriteWindowEvery;

@@ -1,5 +1,5 @@
 /* Rank 0 writes a table of 4 MiB into a window, and then every rank reads it once under a shared
- * lock.   usage: shared_table mirrored|ordinary */
+ * lock, or writes it again.   usage: shared_table mirrored|ordinary [writers] */
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -35,8 +35,13 @@ int main(int argc, char** argv) {
   }
   MPI_Barrier(MPI_COMM_WORLD);
   const double began = MPI_Wtime();
-  MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, win),
-      MPI_Get(table, kWords, MPI_LONG, 0, 0, kWords, MPI_LONG, win), MPI_Win_unlock(0, win);
+  for (long i = 0; argc > 2 && i < kWords; i++) table[i] = word(i);
+  MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, win);
+  if (argc > 2)
+    MPI_Accumulate(table, kWords, MPI_LONG, 0, 0, kWords, MPI_LONG, MPI_REPLACE, win);
+  else
+    MPI_Get(table, kWords, MPI_LONG, 0, 0, kWords, MPI_LONG, win);
+  MPI_Win_unlock(0, win);
   MPI_Barrier(MPI_COMM_WORLD);
   long mine[2] = {0, engine_peak_mib()}, most[2];
   for (long i = 0; i < kWords; i++) mine[0] += table[i] != word(i);
