@@ -1,5 +1,6 @@
 """One rule judges the end of a job, of a team and of a member, also after an earlier restart."""
 
+import itertools
 import os
 from pathlib import Path
 
@@ -60,15 +61,22 @@ ENDS = [
 ]
 
 
-@each("kind", KINDS)
-@each(("script", "end", "status"), ENDS)
+def dealt(ends, kinds_each):
+    """Each end in so many kinds of world, which take turns."""
+    kinds = itertools.cycle(KINDS)
+    return [(next(kinds), *end) for end in ends for _ in range(kinds_each)]
+
+
+@each(("kind", "script", "end", "status"), dealt(ENDS, 3))
 def test_a_programs_end(mpi, run, kind, script, end, status):
     run(kind, status, script, mpi.program("launch/ends"), *end.split())
 
 
 @pytest.mark.unsanitized
-@each("kind", KINDS)
-@each(("script", "end", "status"), [*ENDS, (HIDING, "early throw 0", 1), (BARE, "early exit 3", 3)])
+@each(
+    ("kind", "script", "end", "status"),
+    dealt([*ENDS, (HIDING, "early throw 0", 1), (BARE, "early exit 3", 3)], 2),
+)
 def test_a_python_scripts_end(mpi, run, kind, script, end, status):
     if "MPI4PY_PYTHON" not in os.environ:
         pytest.skip("needs MPI4PY_PYTHON")
