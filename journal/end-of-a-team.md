@@ -26,6 +26,10 @@ The agent tells the engine for how long a slow reader has held output up, and th
 A failed rank ends the job at once. For a step, that would kill other teams' work and skip the last saves, where 0.6.0 finished the job and then exited with 1. So such a team is over, with a status that the job takes at its end. A team that never called `MPI_Init` is treated alike.
 A step that is killed from outside also gives 1, as the manual says, and no restart.
 
+## During a stop
+
+At first a warned team waited for nothing, since it could not be done. That stopped being true when a team that saves was allowed to finish within the grace. It now waits as long as it may pass, and a warned attempt that has skipped a wait says so, so that it cannot pass later. As for a member, nothing vouches for a step on a host whose processes have all had `SIGTERM`.
+
 ## When output is safe
 
 The job's own hold is released when `mpiexec` has heard the host's state, because it can then fail the job by itself. A team needs more, since it is to be run again. The agent already kept each message until `mpiexec` had written it, so it now counts them, and answers when the team's last one has gone.

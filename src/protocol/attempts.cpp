@@ -100,7 +100,7 @@ void Machine::note_lost_contact(LocalWorld& world) {
 
 bool Machine::may_pass(WorldId id) {
   const std::optional<AttemptState> state = state_of_attempt(worlds_.at(id));
-  return state && !state->has_failed && !state->progress.has(AttemptProgress::kWarned);
+  return state && !state->has_failed && !state->may_be_cut_short;
 }
 
 bool Machine::any_attempt_has_ranks() {

@@ -174,3 +174,14 @@ def test_a_failure_beside_an_expelled_forerunner_is_tried_again(teams, fault, st
         deliver(signal.SIGCONT, [-old.group])
         teams.cue("finish")
     teams.end(status)
+
+
+def test_a_team_that_finishes_during_a_stop_is_not_done_before_its_step(teams):
+    script = STEP.replace('"$0"', '"$0" offers=0')
+    options = "-n 1 --team-size 1 --checkpoint-dir saves --grace 2"
+    job = teams.start(options, "bash", "-c", script, teams.program)
+    teams.cue("finish")
+    teams.await_output(lambda output: "\nstep " in output)
+    deliver(signal.SIGTERM, [job.pid])
+    teams.end(75)
+    assert "done" not in [each["cause"] for each in teams.events("team_ended")]

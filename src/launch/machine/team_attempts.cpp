@@ -127,15 +127,21 @@ void TeamAttempts::judge(WorldId world) {
   signals_->take_all();
   if (had_sigterm_ && !attempt.is_struck) note_signal(world);
   attempt.awaits_judgement = false;
-  engine_->step_ended(world, attempt.remains.verdict(machine_name(self_)));
+  // A team that is spared SIGTERM may still be done, but nothing vouches for a step that had it.
+  const bool lacks_proof =
+      !attempt.is_killed && (attempt.dismiss_at || had_sigterm_) &&
+      (!attempt.is_output_safe || (had_sigterm_ && attempt.remains.strays.any_has_ended()));
+  engine_->step_ended(world, lacks_proof ? protocol::Verdict{.status = 1}
+                                         : attempt.remains.verdict(machine_name(self_)));
 }
 
 bool TeamAttempts::awaits_remains(WorldId world, Attempt& attempt) {
   using enum TeamRemains::Outlook;
-  if (attempt.is_killed || is_stopped_) return false;
+  if (attempt.is_killed) return false;
   const bool may_pass = engine_->may_pass(world);
   const TeamRemains::Outlook outlook =
-      may_pass ? (do_ranks_run_ ? kRanksRun : kLast) : (attempt.dismiss_at ? kWarned : kFailed);
+      may_pass ? (do_ranks_run_ ? kRanksRun : kLast)
+               : (attempt.dismiss_at && !is_stopped_ ? kWarned : kFailed);
   const Time elapsed = clock_.running() - std::exchange(attempt.looked_at, clock_.running());
   const Directory& directory = engine_->directory();
   if (attempt.remains.awaits_steps(outlook, elapsed)) {

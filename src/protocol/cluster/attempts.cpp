@@ -76,7 +76,8 @@ std::optional<AttemptState> LaterWorlds::attempt_state(WorldId id) const {
   const auto found = running_.find(id);
   if (found == running_.end()) return std::nullopt;
   const World& world = found->second;
-  AttemptState state{world.attempt, world.abort.has_value(), has_failed(world)};
+  AttemptState state{world.attempt, world.abort.has_value(), has_failed(world),
+                     may_be_cut_short(world)};
   if (world.watch.missing(roster_).reset(self_).none()) state.verdict = verdict_on(world);
   return state;
 }

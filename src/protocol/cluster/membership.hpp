@@ -96,6 +96,7 @@ struct AttemptState {
   AttemptProgress progress;
   bool is_aborted = false;
   bool has_failed = false;         // so it can no longer be done
+  bool may_be_cut_short = false;   // by a warning
   std::optional<Verdict> verdict;  // on its ranks so far, once no other machine is awaited
 };
 
