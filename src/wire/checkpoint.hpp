@@ -143,7 +143,7 @@ struct CheckpointCall {
   ContextId window = 0;  // or none, for `arrays`
   std::uint32_t member = 0;
   std::uint32_t members = 1;
-  std::int64_t step = 0;
+  std::int64_t step = 0;     // for kReserve, the group's place in line: the lowest is first
   CheckpointOutcome veto{};  // ends the call for every member, before it has begun
   std::uint32_t in_background = 0;
   CheckpointName name;

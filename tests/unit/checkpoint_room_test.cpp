@@ -196,11 +196,12 @@ TEST(CheckpointRoom, AQuarterOfAMachinesHugeStatesSaveAtATimeUnlessAsked) {
   Pacer pacer(600s, 0s, [](std::size_t) { return true; });
   for (Rank rank = 0; rank < 8; ++rank) pacer.advise(rank, offer, 0s);
   for (Rank rank = 0; rank < 3; ++rank)
-    EXPECT_EQ(pacer.reserve(rank, rank + 1, offer, 0s), rank < 2);
+    EXPECT_EQ(pacer.reserve(rank, rank + 1, rank, offer, 0s), rank < 2);
+  pacer.save_began(0);
   pacer.save_ended(0, true);
-  EXPECT_TRUE(pacer.reserve(2, 3, offer, 1s));
+  EXPECT_TRUE(pacer.reserve(2, 3, 2, offer, 1s));
   pacer.ask_all(false);
-  for (Rank rank = 3; rank < 8; ++rank) EXPECT_TRUE(pacer.reserve(rank, rank + 1, offer, 1s));
+  for (Rank rank = 3; rank < 8; ++rank) EXPECT_TRUE(pacer.reserve(rank, rank + 1, rank, offer, 1s));
 }
 
 TEST(CheckpointRoom, ALargeSaveCostsWhatTheStepsLostAndNoLessThanItsGuessUntilOneIsDone) {
@@ -228,7 +229,7 @@ TEST(CheckpointRoom, AnOfferThatGaveWayIsSoonTriedAgain) {
     pacer.give_way(0, call, 10s, 0s);
     ASSERT_EQ(pacer.advise(0, offer, 0s), 1s);
     Time wait{};
-    while (!pacer.reserve(0, 1, offer, wait)) wait += 1s;
+    while (!pacer.reserve(0, 1, 0, offer, wait)) wait += 1s;
     ASSERT_LE(wait, 10s);
     waits.insert(wait);
   }

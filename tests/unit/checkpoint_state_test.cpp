@@ -1,4 +1,7 @@
 // What the State calls need of the stores, and copies that are compressed.
+#include <deque>
+#include <random>
+
 #include "protocol/checkpoint/pacer.hpp"
 #include "unit/checkpoint_story.hpp"
 
@@ -259,17 +262,25 @@ TEST(CheckpointPacer, DoesNotTakeAnOldJobsLossesForThoseOfItsOwnShortLife) {
 
 TEST(CheckpointPacer, GivesGroupsTurnsOnlyWhileMemoryIsShort) {
   Pacer pacer(-1s, 0s, [](std::size_t bytes) { return bytes <= 500; });
-  EXPECT_TRUE(pacer.reserve(0, 1, {100}, 0s));
-  EXPECT_TRUE(pacer.reserve(1, 2, {100}, 0s));
-  EXPECT_FALSE(pacer.reserve(2, 3, {100}, 0s));
+  EXPECT_TRUE(pacer.reserve(0, 1, 1, {100}, 0s));
+  EXPECT_TRUE(pacer.reserve(1, 2, 2, {100}, 0s));
+  EXPECT_FALSE(pacer.reserve(2, 3, 3, {100}, 0s));
+  pacer.save_began(0);
   pacer.save_ended(0, true);
   pacer.rank_ended(1);
-  for (const Rank rank : {2, 3, 4}) EXPECT_TRUE(pacer.reserve(rank, 3, {100}, 0s));
+  for (const Rank rank : {2, 3, 4}) EXPECT_TRUE(pacer.reserve(rank, 3, 3, {100}, 0s));
 }
 
 TEST(CheckpointPacer, GivesTheNextTurnToTheGroupThatHasWaitedLongest) {
   Pacer pacer(-1s, 0s, [](std::size_t bytes) { return bytes <= 200; });
-  const auto saves = [&](Rank rank, Time now) { return pacer.reserve(rank, rank + 1, {100}, now); };
+  std::map<Rank, Time> places;
+  const auto saves = [&](Rank rank, Time now) {
+    const Time place = places.try_emplace(rank, now).first->second;
+    if (!pacer.reserve(rank, rank + 1, place.count(), {100}, now)) return false;
+    pacer.save_began(rank);
+    places.erase(rank);
+    return true;
+  };
   EXPECT_TRUE(saves(0, 0s));
   EXPECT_FALSE(saves(1, 1s) || saves(2, 2s));
   pacer.save_ended(0, true);
@@ -278,6 +289,34 @@ TEST(CheckpointPacer, GivesTheNextTurnToTheGroupThatHasWaitedLongest) {
   pacer.save_ended(1, true);
   EXPECT_FALSE(saves(0, 7s));
   EXPECT_TRUE(saves(0, 9s));  // the other has stopped asking
+}
+
+// Each machine has room for one of three groups, which meet together and come in any order.
+TEST(CheckpointPacer, MachinesAgreeOnWhoseTurnItIs) {
+  for (int seed = 0; seed < 100; ++seed) {
+    std::mt19937 random(seed);
+    std::deque<Pacer> machines;
+    while (machines.size() < 6)
+      machines.emplace_back(-1s, 0s, [](std::size_t bytes) { return bytes <= 200; });
+    std::vector<Rank> waiting{0, 1, 2};
+    for (Time now = 1s; now <= 4s; now += 1s) {
+      std::set<Rank> refused;
+      for (Pacer& pacer : machines) {
+        std::ranges::shuffle(waiting, random);
+        for (const Rank rank : waiting) {
+          if (!pacer.reserve(rank, rank + 1, 0, {100}, now)) refused.insert(rank);
+        }
+      }
+      for (Pacer& pacer : machines) {
+        for (const Rank rank : waiting) {
+          if (!refused.contains(rank)) pacer.save_began(rank);
+          pacer.release(rank);
+        }
+      }
+      waiting.assign(refused.begin(), refused.end());
+    }
+    EXPECT_TRUE(waiting.empty()) << "seed " << seed;
+  }
 }
 
 bool owes_save(Pacer& pacer) { return !pacer.debts().empty(); }

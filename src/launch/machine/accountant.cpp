@@ -29,12 +29,6 @@ double seconds_of(const timeval& time) {
   return rounded_seconds(time.tv_sec * 1s + time.tv_usec * 1us);
 }
 
-Json unsaved_in(const Standing& standing, const Plan& plan, Time now) {
-  Json unsaved = standing.describe_unsaved(now);
-  unsaved["has_folder"] = !plan.checkpoint_dir.empty() || plan.is_ensemble();
-  return unsaved;
-}
-
 }  // namespace
 
 Json describe_checkpoint(const protocol::CheckpointSnapshot& checkpoint) {
@@ -119,8 +113,9 @@ void Accountant::rank_moved(Rank rank, pid_t process) {
   // A team was recovering while it had no ranks, too.
   const std::optional<Time> lost_at = restarts_.predecessor_ended(id);
   const bool replaces = lost_at || directory.original_of(rank) != rank;
-  world.ranks.try_emplace(rank, lost_at.value_or(now), replaces)
-      .first->second.meter.follow(process);
+  const auto [books, is_first] = world.ranks.try_emplace(rank, lost_at.value_or(now), replaces);
+  if (is_first) books->second.standing.since = now;
+  books->second.meter.follow(process);
 }
 
 void Accountant::world_started(WorldId world) {
@@ -163,6 +158,7 @@ void Accountant::read(World& world, Rank rank, Books& books, Time now) {
   if (span.steps > 0 || span.spent.at_windows + span.spent.for_messages > 0)
     milestones_.try_emplace("began_work", now);
   world.standing.update(*account, now);
+  books.standing.update(*account, now);
   for (books.lately_length += span.length;
        books.lately.size() > 1 && books.lately_length - books.lately.front().length >= kLately;
        books.lately.pop_front()) {
@@ -250,8 +246,7 @@ Json Accountant::describe() {
   Json crews = Json::array();
   for (const auto& [id, world] : worlds_) {
     const Crew crew = crew_of(world, true);
-    if (crew.ranks > 0)
-      crews.emplace_back(crew)["unsaved"] = unsaved_in(world.standing, plan_, now);
+    if (crew.ranks > 0) crews.emplace_back(crew)["unsaved"] = unsaved_in(world, now);
   }
   LinkTally link;
   for (const protocol::LinkLoad& load : link_lately_) link.add(load);
@@ -280,11 +275,26 @@ Json Accountant::describe_cores() const {
           {"stolen", rounded_seconds(sum.stolen)}};
 }
 
+// A world may have several groups. One that has only restored, or has no state, goes by the others.
+Json Accountant::unsaved_in(const World& world, Time now) const {
+  Json worst = world.standing.describe_unsaved(now);
+  for (const auto& [rank, books] : world.ranks) {
+    const Standing& own = books.standing;
+    const bool saves = own.restored ? own.steps > 0 : own.step >= 0;
+    if (!saves || own.step < 0 || !books.runs || engine_->rank_finalized(rank)) continue;
+    Json unsaved = own.describe_unsaved(now);
+    if (own.name != world.standing.name && unsaved.at("seconds") > worst.at("seconds"))
+      worst = std::move(unsaved);
+  }
+  worst["has_folder"] = !plan_.checkpoint_dir.empty() || plan_.is_ensemble();
+  return worst;
+}
+
 // Of the crew that has most to lose, and of the checkpoints and windows that this machine keeps.
 Json Accountant::describe_unsaved(Time now) const {
   Json worst;
   for (const auto& [id, world] : worlds_) {
-    Json unsaved = unsaved_in(world.standing, plan_, now);
+    Json unsaved = unsaved_in(world, now);
     unsaved["group"] = world.group;
     if (worst.is_null() || unsaved.at("seconds") > worst.at("seconds")) worst = std::move(unsaved);
   }

@@ -51,6 +51,7 @@ class Accountant {
 
     RankMeter meter;
     bool runs = true;
+    Standing standing;
     Tally all;
     std::deque<RankMeter::Span> lately;
     Time lately_length{};
@@ -81,6 +82,7 @@ class Accountant {
   void note_work(Time now);
   Crew crew_of(const World& world, bool only_lately) const;
   Json describe_cores() const;
+  Json unsaved_in(const World& world, Time now) const;
   Json describe_unsaved(Time now) const;
   void record(bool is_last);
 

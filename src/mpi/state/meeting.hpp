@@ -20,6 +20,7 @@ struct Vote {
   bool is_saving = false;   // this name
   bool is_saving_any = false;
   double bytes = 0;
+  Time time_of_day{};  // at the first rank
 };
 
 inline Vote combine(const Vote& lower, const Vote& higher) {
@@ -34,7 +35,8 @@ inline Vote combine(const Vote& lower, const Vote& higher) {
       lower.is_leaving || higher.is_leaving,
       lower.is_saving || higher.is_saving,
       lower.is_saving_any || higher.is_saving_any,
-      lower.bytes + higher.bytes};
+      lower.bytes + higher.bytes,
+      lower.time_of_day};
 }
 
 struct Decision {

@@ -23,25 +23,33 @@ using checkpoint::Task;
 bool has_offered = false;
 
 // Returns false if some machine needs its memory for another group's save. Unless this one is
-// wanted at once, it is also put off while room is being made for its captures.
-bool save_in_turn(Comm& comm, Offers& offers, wire::CheckpointOffer offer, const Vote& vote) {
+// wanted at once, it is also put off while room is being made for its captures, and then holds up
+// no other.
+bool save_in_turn(Comm& comm, Offers& offers, Series& series, wire::CheckpointOffer offer,
+                  const Vote& vote) {
   const port::Spending spending(port::Use::kSaving);
   const Time began = read_clock();
   offer.resident = static_cast<std::int64_t>(private_bytes());
   std::optional<Segment> segment;
   std::optional<Error> ignored;  // the save meets it too, and tells all
   if (!vote.is_asked && vote.interval > 0s) attempt(ignored, [&] { segment.emplace(); });
+  const Time place = std::exchange(series.in_line_since, {}).value_or(vote.time_of_day);
   CheckpointCall turn({.call = fresh_contexts(1),
                        .task = Task::kReserve,
                        .window = comm.context,
                        .member = static_cast<std::uint32_t>(comm.rank()),
                        .members = static_cast<std::uint32_t>(comm.size()),
+                       .step = place.count(),
                        .name = vote.name,
                        .arrays = segment ? describe(segment->runs) : wire::CheckpointArrays{},
                        .offer = offer});
-  const bool has_turn = turn.await(nullptr).outcome == Outcome::kDone;
+  const Outcome own = turn.await(nullptr).outcome;
   segment.reset();
-  if (!collective::allreduce_value(comm, has_turn, std::logical_and())) return false;
+  const Outcome all = collective::allreduce_value(comm, own, [](Outcome lower, Outcome higher) {
+    return lower == Outcome::kDone || higher == Outcome::kNoMemory ? higher : lower;
+  });
+  if (all == Outcome::kRefused) series.in_line_since = place;
+  if (all != Outcome::kDone) return false;
   StateCall save(comm,
                  {.task = Task::kSave, .step = vote.step, .in_background = 1, .offer = offer});
   save.run(vote.name.bytes.data());
@@ -87,18 +95,20 @@ Vote hold_vote(Comm& comm, Series& series, const wire::CheckpointOffer& offer) {
   const Time interval(advice.interval_ns);
   if (interval == 0s) checkpoint::await_results_of_saves(series.name);
   const Unsaved unsaved = look_at_unsaved(series.name, series.step);
-  return collective::allreduce_value(comm,
-                                     Vote{.name = series.name,
-                                          .step = series.step,
-                                          .since_meeting = since_meeting,
-                                          .since_save = unsaved.age,
-                                          .interval = interval,
-                                          .is_asked = interval < 0s,
-                                          .is_leaving = advice.course != wire::Course::kStay,
-                                          .is_saving = unsaved.is_saving,
-                                          .is_saving_any = unsaved.is_saving_any,
-                                          .bytes = static_cast<double>(offer.bytes)},
-                                     combine);
+  return collective::allreduce_value(
+      comm,
+      Vote{.name = series.name,
+           .step = series.step,
+           .since_meeting = since_meeting,
+           .since_save = unsaved.age,
+           .interval = interval,
+           .is_asked = interval < 0s,
+           .is_leaving = advice.course != wire::Course::kStay,
+           .is_saving = unsaved.is_saving,
+           .is_saving_any = unsaved.is_saving_any,
+           .bytes = static_cast<double>(offer.bytes),
+           .time_of_day = std::chrono::system_clock::now().time_since_epoch()},
+      combine);
 }
 
 void meet(Comm& comm, const char* name, std::int64_t step) {
@@ -124,7 +134,7 @@ void meet(Comm& comm, const char* name, std::int64_t step) {
 
   auto [save, longest_gap] = decide(vote);
   series.is_put_off =
-      save == Decision::Save::kInBackground && !save_in_turn(comm, offers, offer, vote);
+      save == Decision::Save::kInBackground && !save_in_turn(comm, offers, series, offer, vote);
   if (save == Decision::Save::kLast && !save_at_once(comm, offer, vote)) longest_gap = kMeetEvery;
   series.next_meeting = series.count + next_stride(stride, vote.since_meeting, longest_gap);
   if (vote.is_leaving) stand_still_together(comm);
@@ -154,6 +164,7 @@ void note_joint_call(const Comm& comm, std::string_view name, Time age) {
   for_each_series([&](const Offers& offers, Series& series) {
     if (series.name.text() != name || !is_within(*offers.group, *comm.group)) return;
     series.is_claimed = false;
+    series.in_line_since.reset();
     series.next_meeting = series.count + 1;
   });
 }

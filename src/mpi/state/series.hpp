@@ -35,6 +35,7 @@ struct Series {
   bool is_put_off = false;  // its save, at the last meeting
   // The count at which its task ended. Until a later offer, the engine expects no save of it.
   std::int64_t ended_at = INT64_MAX;
+  std::optional<Time> in_line_since;  // for its turn, as a time of day
   Drag drag;
 };
 

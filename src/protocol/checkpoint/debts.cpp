@@ -24,6 +24,7 @@ void Pacer::enlist(Rank rank, const wire::CheckpointName& name) {
   saver.offers = !std::ranges::all_of(saver.series, &Series::has_lapsed);
   saver.is_asked &= saver.offers;
   saver.reserved = 0;
+  if (!saver.offers) waiters_.erase(saver.group);
 }
 
 // No call says that a name has had its last offer. It lapses when others go on meeting without it,
@@ -42,17 +43,30 @@ Pacer::Series& Pacer::note_meeting(Saver& saver, const wire::CheckpointName& nam
   const bool is_new = std::exchange(own->has_lapsed, false);
   saver.offers = own->has_met = true;
   own->is_asked |= saver.is_asked || (is_new && leaves(saver));
+  let_lapse(saver, &*own, now - own->gap.value_or(0s), now);
+  return *own;
+}
+
+// The rank has gone on since then with `own`, or with saves of a name that it does not offer.
+void Pacer::let_lapse(Saver& saver, Series* own, Time since, Time now) const {
   saver.leaves_since = leaves(saver) ? saver.leaves_since.value_or(now) : std::optional<Time>();
   const bool has_waited = now - saver.leaves_since.value_or(now) > kAwaitSecondMeeting;
-  for (Series& each : all) {
-    const Time gap =
-        std::max(each.gap.value_or(has_waited ? 0s : kUnknownGap), own->gap.value_or(0s));
+  for (Series& each : saver.series) {
+    const Time gap = std::max(each.gap.value_or(has_waited ? 0s : kUnknownGap), now - since);
     if (now - each.met_at <= 2 * gap + kLapsesAfter) continue;
     // A move has the time to save what was computed during that wait.
-    own->is_asked |= each.is_owed() && saver.is_leaving && !is_stopping_;
+    if (own != nullptr) own->is_asked |= each.is_owed() && saver.is_leaving && !is_stopping_;
     each.has_lapsed = true;
   }
-  return *own;
+  saver.offers = !std::ranges::all_of(saver.series, &Series::has_lapsed);
+  saver.is_asked &= saver.offers;
+}
+
+Time Pacer::longest_gap(const Saver& saver) {
+  Time longest{};
+  for (const Series& each : saver.series)
+    longest = std::max(longest, each.has_lapsed ? 0s : each.gap.value_or(0s));
+  return longest;
 }
 
 void Pacer::note_answer(Saver& saver, Series& series, Time now) const {
@@ -161,12 +175,9 @@ wire::Course Pacer::course(Rank rank, Time now, bool is_between_tasks) {
 
 Time Pacer::time_to_save() {
   const std::lock_guard lock(mutex_);
-  Time longest_gap{};
-  for (const auto& [rank, saver] : savers_) {
-    for (const Series& each : saver.series)
-      longest_gap = std::max(longest_gap, each.has_lapsed ? 0s : each.gap.value_or(0s));
-  }
-  return longest_gap + longest_save_;
+  Time gap{};
+  for (const auto& [rank, saver] : savers_) gap = std::max(gap, longest_gap(saver));
+  return gap + longest_save_;
 }
 
 }  // namespace tidelock::protocol::checkpoint

@@ -22,7 +22,7 @@ constexpr Seconds kHeadStart = 60s;
 // So they count as one.
 constexpr Time kCatchUp = 5s;
 constexpr Time kTogether = 1s;
-constexpr Time kPlaceKeptFor = 5s;     // in the line for memory
+constexpr Time kPlaceKeptFor = 5s;     // in the line for memory, beyond two gaps between meetings
 constexpr Time kLongestWay = 120s;     // that a save gives to others
 constexpr int kSavesRemembered = 256;  // of single ranks, for the longest
 constexpr Time kNever = 1000h;
@@ -110,9 +110,10 @@ std::optional<Time> Pacer::advise(Rank rank, const wire::CheckpointOffer& offer,
 }
 
 // Room is kept for groups that have waited longer, and none waits for itself. Each save here is
-// taken to bring as much from another machine.
-bool Pacer::reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer, Time now,
-                    bool has_drafts) {
+// taken to bring as much from another machine. A group keeps its place although it has the turn
+// here, since another machine may refuse it.
+bool Pacer::reserve(Rank rank, ContextId group, std::int64_t place,
+                    const wire::CheckpointOffer& offer, Time now, bool has_drafts) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
   if (saver.ways_given > 0 && now < saver.not_before) return false;
@@ -127,22 +128,25 @@ bool Pacer::reserve(Rank rank, ContextId group, const wire::CheckpointOffer& off
     has_rival |= each.reserved != 0 && each.group != group;
     has_begun |= each.reserved != 0 && each.group == group && its_rank != rank;
   }
-  std::erase_if(waiters_,
-                [&](const auto& each) { return now - each.second.asked_at > kPlaceKeptFor; });
-  Waiter& own = waiters_.try_emplace(group, Waiter{now}).first->second;
+  std::erase_if(waiters_, [&](const auto& each) { return now > each.second.kept_until; });
+  Waiter& own = waiters_[group];
+  own.place = place;
+  own.kept_until = now + 2 * longest_gap(saver) + kPlaceKeptFor;
+  own.bytes[rank] = saver.reserved;
   for (const auto& [its_group, waiter] : waiters_) {
-    if (has_begun || waiter.since >= own.since) continue;
-    all += waiter.bytes;
-    has_rival = true;
+    if (has_begun || std::tie(waiter.place, its_group) >= std::tie(place, group)) continue;
+    for (const auto& [its_rank, bytes] : waiter.bytes) {
+      const auto other = savers_.find(its_rank);
+      if (other == savers_.end() || other->second.group != its_group) continue;
+      all += bytes - std::min(bytes, other->second.reserved);
+      has_rival = true;
+    }
   }
   const bool is_urgent =
       fixed_ == 0s || saver.is_asked || std::ranges::any_of(saver.series, &Series::is_owed);
   const bool is_over_a_quarter = offer.bytes >= kHugeState && !is_urgent && all > offered_ / 2;
-  if (!has_rival || (!is_over_a_quarter && has_room_(all))) {
-    waiters_.erase(group);
-    return true;
-  }
-  own = {own.since, now, std::exchange(saver.reserved, 0)};
+  if (!has_rival || (!is_over_a_quarter && has_room_(all))) return true;
+  saver.reserved = 0;
   return false;
 }
 
@@ -151,7 +155,7 @@ void Pacer::release(Rank rank) {
   if (const auto found = savers_.find(rank); found != savers_.end()) found->second.reserved = 0;
 }
 
-void Pacer::save_began(Rank rank, const wire::CheckpointName& name, bool is_waiting) {
+void Pacer::save_began(Rank rank, const wire::CheckpointName& name, bool is_waiting, Time now) {
   const std::lock_guard lock(mutex_);
   Saver& saver = savers_[rank];
   const auto series = std::ranges::find(saver.series, name, &Series::name);
@@ -160,6 +164,11 @@ void Pacer::save_began(Rank rank, const wire::CheckpointName& name, bool is_wait
     series->is_waiting = is_waiting;
   }
   saver.work = {};
+  if (!is_waiting || series != saver.series.end()) waiters_.erase(saver.group);
+  if (!is_waiting) return;
+  // A program may go on with saves alone.
+  const Time last = std::exchange(saver.began_save_at, now);
+  if (last != Time::min() && series == saver.series.end()) let_lapse(saver, nullptr, last, now);
 }
 
 void Pacer::note_work(Rank rank, Time spent) {

@@ -45,12 +45,14 @@ class Pacer {
   std::optional<Time> advise(Rank rank, const wire::CheckpointOffer& offer, Time now,
                              const wire::CheckpointName& name = {});
   // Whether it is the turn of that group's save. The rank then has it until release() or its
-  // result. `has_drafts` says that other saves or repairs have memory here.
-  bool reserve(Rank rank, ContextId group, const wire::CheckpointOffer& offer, Time now,
-               bool has_drafts = false);
+  // result. `place` is the same on all its machines, and the lowest is first. `has_drafts` says
+  // that other saves or repairs have memory here.
+  bool reserve(Rank rank, ContextId group, std::int64_t place, const wire::CheckpointOffer& offer,
+               Time now, bool has_drafts = false);
   void release(Rank rank);
   // `is_waiting` says that the rank computes nothing until it has ended.
-  void save_began(Rank rank, const wire::CheckpointName& name = {}, bool is_waiting = false);
+  void save_began(Rank rank, const wire::CheckpointName& name = {}, bool is_waiting = false,
+                  Time now = {});
   // The engine has spent this on the rank's store, while the rank was not waiting for it.
   void note_work(Rank rank, Time spent);
   void save_ended(Rank rank, bool is_done, const wire::CheckpointName& name = {}, Time now = {},
@@ -110,19 +112,22 @@ class Pacer {
     std::size_t reserved = 0;
     int ways_given = 0;  // in a row
     Time not_before{};
-    Time work{};       // for the save that is under way
-    Time last_work{};  // for the last that was done
+    Time began_save_at = Time::min();  // the last for which it waited
+    Time work{};                       // for the save that is under way
+    Time last_work{};                  // for the last that was done
   };
 
-  // A group that has been refused its turn.
+  // A group whose save has yet to begin.
   struct Waiter {
-    Time since{};
-    Time asked_at{};
-    std::size_t bytes = 0;
+    std::int64_t place = 0;
+    Time kept_until{};
+    std::map<Rank, std::size_t> bytes;
   };
 
   bool leaves(const Saver& saver) const { return is_stopping_ || saver.is_leaving; }
   static void ask(Saver& saver);
+  static Time longest_gap(const Saver& saver);
+  void let_lapse(Saver& saver, Series* own, Time since, Time now) const;
   void note_answer(Saver& saver, Series& series, Time now) const;
   Series& note_meeting(Saver& saver, const wire::CheckpointName& name, Time now) const;
 

@@ -259,7 +259,8 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
     pace(turn, rank, *asked);
     return true;
   }
-  if (asked->task == Task::kSave) pacer_->save_began(rank, asked->name, asked->in_background == 0);
+  if (asked->task == Task::kSave)
+    pacer_->save_began(rank, asked->name, asked->in_background == 0, context_.clock.now().running);
   checkpoint::Window window;
   if (asked->has_window() && asked->window == 0) {
     window = open_arrays(rank, *asked);
@@ -294,9 +295,9 @@ void CheckpointStores::pace(Turn& turn, Rank rank, const wire::CheckpointCall& c
     const auto interval = pacer_->advise(rank, call.offer, now, call.name);
     result.interval_ns = interval ? interval->count() : -1;
     result.course = pacer_->course(rank, now);
-  } else if (!pacer_->reserve(rank, call.window, call.offer, now,
+  } else if (!pacer_->reserve(rank, call.window, call.step, call.offer, now,
                               !may_wait && room_->has_rival(call.name))) {
-    result.outcome = Outcome::kNoMemory;
+    result.outcome = Outcome::kRefused;
   } else {
     wire::CheckpointCall trial = call;  // the save will find what is wrong with its arrays
     const checkpoint::Window window = may_wait ? open_arrays(rank, trial) : checkpoint::Window{};
