@@ -38,6 +38,8 @@ Meetings are agreed by count, so after a million quick steps the next could be h
 
 That objection falls if the neighbour can answer from within any MPI call. The first rank asks for counts, and each member answers wherever it is, and makes no further offer until it has heard the highest. Only then does anybody go to a meeting. The price is a look at the coarse clock in each offer.
 
+A wrong guess: that every waiting rank is in some MPI call. A tester (a model) had one spin on a shared window with plain loads, and the first form hung. The first rank now gives up after as long as has passed since the last meeting, and tries again eight times as much later. Such a program keeps its late meeting.
+
 ## A name that has been offered once
 
 It may be offered seldom, or never again, and no call tells which. A stop gave it 3 s from its offer, and so nearly always none. To wait for the whole grace would leave no time to write. To save each name at its first offer would add a save to every task. It now gets 15 s from the stop, which is a guess that fits the default grace.

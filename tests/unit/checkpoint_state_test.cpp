@@ -392,6 +392,18 @@ TEST(CheckpointPacer, IsAnsweredByASaveForWhichTheRankWasAlreadyWaiting) {
   EXPECT_EQ(pacer.course(0, 9s), wire::Course::kStay);
 }
 
+TEST(CheckpointPacer, AsksNoMoreOfARankThatHasMadeItsLastSave) {
+  Pacer pacer(60s, 0s, [](std::size_t) { return true; });
+  pacer.advise(0, {}, 0s);
+  pacer.ask_to_save(0);
+  pacer.save_began(0, {}, true);
+  pacer.save_ended(0, true, {}, 1s);
+  for (const bool is_last_time : {true, false}) {
+    pacer.ask_all(is_last_time);
+    EXPECT_FALSE(owes_save(pacer));
+  }
+}
+
 TEST(CheckpointPacer, KeepsTheDebtOfARankThatDies) {
   Pacer pacer(60s, 0s, [](std::size_t) { return true; });
   pacer.advise(0, {}, 0s, Name::of("dies"));

@@ -12,6 +12,7 @@ namespace tidelock::mpi::state {
 namespace {
 
 constexpr std::int64_t kNever = INT64_MAX - 1;
+constexpr int kWorkPerWait = 8;  // between summonses that fail
 
 struct Notice {
   enum class Verb : std::uint64_t { kAskCount, kCount, kMeetAt, kEnded };
@@ -21,6 +22,7 @@ struct Notice {
   ContextId context = 0;
   std::uint64_t serial = 0;
   std::int64_t count = 0;
+  std::int64_t made_at = 0;  // of a summons
   Name name;
 };
 using Verb = Notice::Verb;
@@ -33,11 +35,12 @@ void tell_others(const Group& group, const Notice& notice) {
   for (int i = 1; i < group.size(); ++i) send(group.job_rank(i), notice);
 }
 
-Notice about(ContextId context, const Series& series, Verb verb, std::int64_t count = 0) {
+Notice about(ContextId context, const Series& series, Verb verb, std::int64_t count) {
   return {.verb = verb,
           .context = context,
           .serial = series.serial,
           .count = count,
+          .made_at = series.count,
           .name = series.name};
 }
 
@@ -60,9 +63,10 @@ void take_notice(Rank source, Bytes bytes) {
   }
   if (series == nullptr) return;
   if (notice.verb == Verb::kMeetAt) {
-    series->summoned_to = notice.count;
+    series->summoned_to = std::max(series->summoned_to, notice.count);
     series->summons.reset();
-  } else if (notice.verb == Verb::kCount && series->summons) {
+  } else if (notice.verb == Verb::kCount && series->summons &&
+             series->summons->made_at == notice.made_at) {
     --series->summons->unanswered;
     series->summons->highest = std::max(series->summons->highest, notice.count);
   } else if (notice.verb == Verb::kEnded && notice.count >= series->count) {
@@ -98,13 +102,19 @@ void heed_summons(Comm& comm, Series& series) {
     if (!await(comm, [&] { return !series.summons; })) series.summoned_to = next;
   } else if (series.summoned_to < next && series.next_meeting > next) {
     Series::Summons& summons =
-        series.summons.emplace(Series::Summons{comm.size() - 1, series.count});
-    tell_others(*comm.group, about(comm.context, series, Verb::kAskCount));
-    const bool has_all = await(comm, [&] { return summons.unanswered == 0; });
-    series.summoned_to = has_all ? summons.highest + 1 : next;
-    series.summons.reset();
-    if (has_all)
+        series.summons.emplace(Series::Summons{series.count, comm.size() - 1, series.count});
+    tell_others(*comm.group, about(comm.context, series, Verb::kAskCount, 0));
+    // No step so far has taken longer.
+    const Time patience = read_clock() - series.met_at;
+    const Time until = read_clock() + patience;
+    if (!await(comm, [&] { return summons.unanswered == 0 || read_clock() >= until; })) {
+      series.summoned_to = next;
+    } else {
+      if (summons.unanswered == 0) series.summoned_to = summons.highest + 1;
       tell_others(*comm.group, about(comm.context, series, Verb::kMeetAt, series.summoned_to));
+    }
+    series.summons.reset();
+    series.overdue_at = read_coarse_clock() + kWorkPerWait * patience;
     port::see_messages_off();
   }
 }

@@ -10,7 +10,8 @@ Time read_coarse_clock();
 
 // Before an offer is counted, if steps have become so slow that the next meeting is overdue. The
 // first rank asks each how many offers it has made, and all meet at the next after the highest.
-// Meanwhile none that has answered makes another.
+// Meanwhile none that has answered makes another. One may be waiting outside MPI for the first
+// rank, so that gives up after a while.
 void heed_summons(Comm& comm, Series& series);
 
 // The name's task is over. Only the ranks of `taker` know that, and they tell the rest.

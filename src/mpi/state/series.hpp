@@ -15,6 +15,7 @@ using checkpoint::Name;
 struct Series {
   // While its first rank looks for an earlier offer to meet at: see notices.hpp.
   struct Summons {
+    std::int64_t made_at = 0;  // that rank's count
     int unanswered = 0;
     std::int64_t highest = 0;  // count
   };

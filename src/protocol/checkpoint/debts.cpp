@@ -87,10 +87,12 @@ void Pacer::rank_ended(Rank rank, bool has_finalized) {
   }
 }
 
-// A rank that waits for its save has computed nothing since that began.
+// A rank that waits for its save has computed nothing since that began, and nor has one that stands
+// still.
 void Pacer::ask(Saver& saver) {
   saver.is_asked = saver.offers;
   for (Series& each : saver.series) {
+    if (saver.is_leaving && each.answered_at >= each.met_at) continue;
     each.is_asked = true;
     each.is_answering = each.has_met = each.is_waiting;
   }
@@ -111,8 +113,9 @@ void Pacer::let_stay(Rank rank) {
 
 void Pacer::ask_all(bool is_last_time) {
   const std::lock_guard lock(mutex_);
-  if (!is_stopping_) unpaid_.clear();
-  is_stopping_ |= is_last_time;
+  if (is_stopping_) return;
+  unpaid_.clear();
+  is_stopping_ = is_last_time;
   for (auto& [rank, saver] : savers_) ask(saver);
 }
 
