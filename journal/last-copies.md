@@ -11,6 +11,8 @@
 
 No checker in the simulator looked at what an expulsion took. One does now. It reads the lists of all machines, even the paused ones, and takes from the plan of faults who is really there.
 
+With the proposer deaf to the stakes, it fails 43 of 120 seeds of `team-last-copies`. With machines set aside as in 0.6.0, it fails 8. It cannot tell a machine that was expelled as it returned from one whose time ran out just then, so real jobs test that.
+
 ## Who judges
 
 | Option | Why not, or why |

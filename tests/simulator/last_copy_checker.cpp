@@ -1,5 +1,7 @@
 #include "simulator/last_copy_checker.hpp"
 
+#include <set>
+
 #include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
@@ -45,14 +47,15 @@ void LastCopyChecker::check_holders(const Node& observer, MachineId subject,
   simulation_.statistics.count("holdings of live machines that were given up");
 }
 
-// The first 4 s may run out just as a machine returns. A later time must not.
+// Any time may run out just as a machine returns, and the first 4 s before it has been heard.
 void LastCopyChecker::check_is_not_back(MachineId subject) const {
   const Time now = simulation_.scheduler.now();
   const std::vector<Fault>& faults = simulation_.plan.faults;
   const bool has_all_healed = std::ranges::all_of(faults, [&](const Fault& fault) {
     const bool was_waited_out = faults.size() == 1 && fault.duration > timing::kBound;
     return fault.at > now || fault.hits_ranks() ||
-           (!fault.is_fatal() && fault.end() + (was_waited_out ? 0s : timing::kHarmless) <= now);
+           (!fault.is_fatal() &&
+            fault.end() + (was_waited_out ? kBallot : timing::kHarmless) <= now);
   });
   require(!has_all_healed || simulation_.membership.any_cut_off(),
           "m{} was expelled when it was back", subject);
@@ -74,6 +77,40 @@ void LastCopyChecker::expelled(const Node& observer, MachineId subject) {
   }
   for (std::size_t name = 0; name < MirrorChecker::kNames; ++name)
     check_holders(observer, subject, simulation_.mirrors.of(name).holders, "a mirrored window");
+}
+
+// Another holder may be silent too, since that one then keeps its seat.
+void LastCopyChecker::set_aside(const Node& observer, MachineId subject) {
+  const Directory& directory = observer.directory();
+  // Each change repeats the news of those that are aside already.
+  if (directory.seat_change(directory.seat_changes() - 1).machine != subject) return;
+  const std::uint32_t checked = seat_changes_;
+  seat_changes_ = std::max(checked, directory.seat_changes());
+  if (seat_changes_ == checked || !directory.is_aside(subject) ||
+      simulation_.nodes[subject].is_gone() ||
+      simulation_.nodes[subject].directory().is_aside(subject)) {
+    return;
+  }
+  const auto keeps = [&](MachineId id) {
+    const auto has_ended = [&](const Fault& fault) {
+      return fault.is_fatal() && fault.machines[id] &&
+             fault.at + kBallot <= simulation_.scheduler.now();
+    };
+    return id != subject && !directory.is_aside(id) &&
+           !(is_final(observer.state_of(id)) &&
+             std::ranges::any_of(simulation_.plan.faults, has_ended));
+  };
+  protocol::CheckpointStores& stores = simulation_.nodes[subject].machine().stores();
+  std::multiset<std::vector<MachineId>> lists;
+  stores.for_each_holding(true, [&](auto all) { lists.emplace(all.begin(), all.end()); });
+  stores.for_each_holding(false, [&](auto of_segment) {
+    lists.erase(lists.find({of_segment.begin(), of_segment.end()}));
+  });
+  for (const std::vector<MachineId>& holders : lists) {
+    require(std::ranges::any_of(holders, keeps), "m{} was set aside with the last list of [{}]",
+            subject, fmt::join(holders, " "));
+    simulation_.statistics.count("lists of live machines that were set aside");
+  }
 }
 
 }  // namespace tidelock::simulator

@@ -17,6 +17,8 @@ class LastCopyChecker {
 
   // The observer is the first to hear of it.
   void expelled(const Node& observer, MachineId subject);
+  // Its lists then count for nothing.
+  void set_aside(const Node& observer, MachineId subject);
 
  private:
   bool may_have_had_whole_time(MachineId subject) const;
@@ -26,6 +28,7 @@ class LastCopyChecker {
                      const char* what) const;
 
   Simulation& simulation_;
+  std::uint32_t seat_changes_ = 0;  // that have been checked
 };
 
 }  // namespace tidelock::simulator

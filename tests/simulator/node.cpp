@@ -253,6 +253,7 @@ void Node::machine_joined(MachineId machine) {
 
 void Node::set_aside(MachineId machine, const std::optional<protocol::LifelineWord>& word) {
   connections_.set_aside(machine, word);
+  simulation_.last_copies.set_aside(*this, machine);
   simulation_.scheduler.trace("m{} hears that m{} is set aside", id, machine);
   simulation_.statistics.count(word ? "absences heard of" : "absences heard of beside others");
 }

@@ -50,6 +50,7 @@ def test_unless_those_three_are_the_holders_of_a_list(mpi):
 def test_no_machine_is_given_up_with_a_last_copy_or_as_it_returns(mpi):
     output = simulate(mpi, "team-last-copies", "--mirrors", "--seeds", 120)
     assert figure(output, "live machines expelled") > 20
+    assert figure(output, "lists of live machines that were set aside") > 20
     assert figure(output, "new seats heard of") > 100
 
 
