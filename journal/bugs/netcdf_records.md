@@ -11,3 +11,5 @@ Found by a tester (a model), with a model that appends to a history file at each
 **Cost.** In a process without those libraries, 0.2 µs for each save and result. In a Python process with NumPy, h5py and netCDF4, about 0.2 ms, on a busy host. A file's changed chunks are also written at each, which a queue of short tasks will notice.
 
 **Tests.** `state/netcdf_stop` has the stop and the move. `state/data_files` kills a rank right after a save, with files that are being defined, read, or written by another thread. Two of its lines are known issues.
+
+**A torn file.** The same tester found that a model that syncs at each step left a damaged netCDF-4 file after 10 of 315 stops, since its ranks ran on after the last save and were killed within a sync. Now that they stand still, none of 141 stops did. That script takes two minutes and strikes by chance, so it is not in the suite.

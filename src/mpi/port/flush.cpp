@@ -7,11 +7,14 @@
 #include <stdio_ext.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <cwchar>
+#include <string>
 
 #include "mpi/port/data_files.hpp"
 #include "mpi/port/fortran_units.hpp"
@@ -37,11 +40,28 @@ using Function = void (*)();
 
 constexpr unsigned kSecondsForEach = 3;
 
+// If a write fails, glibc drops what is left, and the program's own calls would all succeed. So the
+// rest is put back, to be written later or to fail in one of those.
+void flush_or_keep(std::FILE* stream) {
+  const auto pending = static_cast<off_t>(__fpending(stream));
+  const char* const end = stream->_IO_write_ptr;
+  const bool had_error = std::ferror(stream) != 0;
+  const off_t wanted = fileno(stream) >= 0 && std::fwide(stream, 0) <= 0 ? ftello(stream) : -1;
+  if (std::fflush(stream) == 0 || wanted < 0) return;
+  const off_t left = std::clamp<off_t>(wanted - ftello(stream), 0, pending);
+  const std::string rest(end - left, end);
+  if (!had_error) std::clearerr(stream);
+  std::fwrite(rest.data(), 1, rest.size(), stream);
+}
+
 // fflush(nullptr) would wait for any thread that waits for input.
 void flush_c() {
   _IO_list_lock();
   for (std::FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) {
-    if (__fwriting(stream) != 0 && __fpending(stream) > 0) std::fflush(stream);
+    if (__fwriting(stream) == 0 || __fpending(stream) == 0) continue;
+    flockfile(stream);
+    flush_or_keep(stream);
+    funlockfile(stream);
   }
   _IO_list_unlock();
 }

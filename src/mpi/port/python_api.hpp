@@ -25,6 +25,7 @@ TIDELOCK_FROM_PYTHON void PyGILState_Release(int state);
 TIDELOCK_FROM_PYTHON void* PyImport_AddModule(const char* name);
 TIDELOCK_FROM_PYTHON void* PyImport_GetModuleDict();
 TIDELOCK_FROM_PYTHON void* PyImport_ImportModule(const char* name);
+TIDELOCK_FROM_PYTHON int PyList_Append(void* list, void* item);
 TIDELOCK_FROM_PYTHON void* PyList_GetItem(void* list, ssize_t index);
 TIDELOCK_FROM_PYTHON int PyList_SetItem(void* list, ssize_t index, void* item);
 TIDELOCK_FROM_PYTHON ssize_t PyList_Size(void* list);
@@ -38,6 +39,7 @@ TIDELOCK_FROM_PYTHON int PyObject_IsInstance(void* object, void* type);
 TIDELOCK_FROM_PYTHON void* PyObject_Type(void* object);
 TIDELOCK_FROM_PYTHON void* PySys_GetObject(const char* name);
 TIDELOCK_FROM_PYTHON void* PyTuple_GetItem(void* tuple, ssize_t index);
+TIDELOCK_FROM_PYTHON int PyType_IsSubtype(void* type, void* base);
 TIDELOCK_FROM_PYTHON void PyType_Modified(void* type);
 TIDELOCK_FROM_PYTHON int PyUnicode_CompareWithASCIIString(void* text, const char* other);
 }

@@ -17,7 +17,7 @@ constexpr const char* kFiles = R"(
 import _io, atexit, gc, sys, weakref
 
 def all_files() -> list:
-    return [each for each in gc.get_objects() if issubclass(type(each), _io._IOBase)]
+    return instances_of(_io._IOBase, gc)
 
 def is_written(file) -> bool:
     try:
@@ -25,10 +25,21 @@ def is_written(file) -> bool:
     except Exception:
         return False
 
+# A text file drops what it could not write, so the program's next use of it must fail.
+def fail_later(file, error: OSError) -> None:
+    own, arguments = weakref.ref(file), error.args
+    def fail(*_) -> None:
+        del own().write, own().flush
+        raise OSError(*arguments)
+    file.write = file.flush = fail
+
 def flush(files: list) -> None:
     for file in filter(is_written, [sys.stdout, sys.stderr] + files):
         try:
             file.flush()
+        except OSError as error:
+            if type(file) is _io.TextIOWrapper and not isinstance(error, BrokenPipeError):
+                fail_later(file, error)
         except Exception:
             pass
 
@@ -82,6 +93,23 @@ def add_last_module() -> None:
 Method keeps_objects_method{"keeps_objects",
                             [](void*, void*) { return Py_BuildValue("i", int{keeps_objects()}); }};
 
+// Python code would let other threads run while the list of all objects exists. One that is filling
+// a tuple fails if anything else refers to that.
+void* instances_of(void* /*self*/, void* arguments) {
+  void* found = Py_BuildValue("[]");
+  void* all = PyObject_CallMethod(PyTuple_GetItem(arguments, 1), "get_objects", nullptr);
+  if (found == nullptr || all == nullptr) return nullptr;
+  for (ssize_t index = 0; index < PyList_Size(all); ++index) {
+    void* type = PyObject_Type(PyList_GetItem(all, index));
+    if (PyType_IsSubtype(type, PyTuple_GetItem(arguments, 0)) != 0)
+      PyList_Append(found, PyList_GetItem(all, index));
+    Py_DecRef(type);
+  }
+  Py_DecRef(all);
+  return found;
+}
+Method instances_method{"instances_of", instances_of};
+
 void run(const char* code, void* names) {
   PyObject_CallMethod(PyImport_AddModule("builtins"), "exec", "sO", code, names);
   PyErr_Clear();
@@ -89,7 +117,8 @@ void run(const char* code, void* names) {
 
 // With the interpreter's lock. The names are never freed.
 void* define_names() {
-  void* names = Py_BuildValue("{sN}", keeps_objects_method.name, keeps_objects_method.callable());
+  void* names = Py_BuildValue("{sNsN}", keeps_objects_method.name, keeps_objects_method.callable(),
+                              instances_method.name, instances_method.callable());
   run(kFiles, names);
   return names;
 }
