@@ -8,4 +8,6 @@
 
 **Cost.** A team with a wrapper script is always in doubt, since a stop does not wait for its background steps.
 
+**A bug of the fix.** A tester (a model) had a program catch `SIGTERM` around its loop, and put the old handler back before `MPI_Finalize`. It exited with 0 at step 62 of 300. Each State or Queue call now looks at the handler, and a rank whose host was signalled is in doubt unless the library's handler took the signal. `cases/lab/handler_put_back` shows it.
+
 **Tests.** `cases/lab/finished_in_grace`; `test_a_program_that_ends_within_the_grace_writes_its_results`.

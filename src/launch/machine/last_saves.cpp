@@ -140,14 +140,11 @@ bool LastSaves::has_done(StopStage stage) {
   return disk_->is_done() && !has_output_to_write();
 }
 
-// A world that has finalized may be writing its results. A rank that makes no State or Queue call
+// A world that has finalized may be writing its results. A rank that neither offers nor takes tasks
 // may be writing the steps that its world has saved, which no later job will compute again.
 bool LastSaves::has_output_to_write() {
-  if (engine_.is_finishing()) return true;
-  const std::vector<Rank> savers = engine_.pacer().enlisted();
-  return std::ranges::any_of(ranks_.views(), [&](const RankProcesses::View& view) {
-    return !std::ranges::binary_search(savers, view.rank) && !engine_.is_idle(view.rank);
-  });
+  const auto is_idle = [this](const auto& view) { return engine_.is_idle(view.rank); };
+  return engine_.is_finishing() || !std::ranges::all_of(ranks_.views(), is_idle);
 }
 
 void LastSaves::note_unwritten() {

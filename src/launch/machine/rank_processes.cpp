@@ -353,9 +353,9 @@ bool RankProcesses::have_all_ended() const {
 // step of an attempt.
 bool RankProcesses::may_be_cut_short(const Process& process) const {
   const bool has_script = process.inner != 0;
-  return !engine_->is_deaf_to_sigterm(process.rank) ||
-         (has_script &&
-          (has_attempts_ || process.dismissed || engine_->has_ignored_sigterm(process.rank)));
+  const bool has_ignored = engine_->has_ignored_sigterm(process.rank);
+  return !engine_->is_deaf_to_sigterm(process.rank) || (process.dismissed && !has_ignored) ||
+         (has_script && (has_attempts_ || has_ignored));
 }
 
 void RankProcesses::set_ended(Process& process, int wait_status) {

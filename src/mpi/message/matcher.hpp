@@ -74,6 +74,7 @@ class Matcher {
   bool any_posted() const { return !std::ranges::all_of(posted_, &EnvelopeQueue<Receive>::empty); }
 
   void keep(std::unique_ptr<Arrival> arrival);
+  bool any_kept() const { return !arrivals_.empty(); }
   // The oldest arrival that a receive with this envelope matches.
   Arrival* find_arrival(const Envelope& wanted);
   std::unique_ptr<Arrival> take(Arrival& arrival);

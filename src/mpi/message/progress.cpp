@@ -13,6 +13,7 @@
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
 #include "mpi/port/deputy.hpp"
+#include "mpi/port/listeners.hpp"
 #include "mpi/port/revoked.hpp"
 #include "protocol/spares/host.hpp"
 
@@ -190,6 +191,7 @@ void start() {
   };
   create_predefined_comms();
   port::set_listener(dispatcher);
+  port::listeners.has_unreceived = [] { return receiver.matcher().any_kept(); };
 }
 
 void finish() {

@@ -42,6 +42,7 @@ bool handling = false;
 bool starved = false;            // the last batch ended at a message for which there was no memory
 bool is_batch_end_owed = false;  // to the tasks that the deputy has passed over
 bool is_finalizing = false;
+bool is_idle_until_input = false;
 bool all_finalized = false;
 std::uint64_t dones_awaited = 0;
 std::uint64_t dones_received = 0;
@@ -51,12 +52,13 @@ std::array<int, 256> done_errors;  // one for each thread that may be waiting
 void note_idle() {
   if (!channel.page->is_sealed || channel.mailbox->is_idle || deputy::is_this_thread) return;
   flush_output();
-  channel.mailbox->is_idle = true;
+  if (!listeners.has_unreceived()) channel.mailbox->is_idle = is_idle_until_input = true;
 }
 
 // Before an answer that confirms something, which the job's last images might lack.
 void stand_still_if_sealed() {
   if (!channel.page->is_sealed || is_finalizing) return;
+  is_idle_until_input = false;
   channel.mailbox->is_idle = true;
   for (;;) pause();
 }
@@ -221,6 +223,7 @@ bool handle_input() try {
   const bool has_copy = early_copies::are_possible() && early_copies::any_unread();
   const bool from_engine = channel.inbox.refresh();
   if (!local_rings::any_unread() && !from_engine && !has_copy && !is_batch_end_owed) return false;
+  if (is_idle_until_input) channel.mailbox->is_idle = is_idle_until_input = false;
   handling = true;
   if (Entry::threaded) events.fetch_add(1);
   deliver_all();

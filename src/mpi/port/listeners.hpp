@@ -11,6 +11,7 @@ struct Listeners {
   void (*checkpoints)(const wire::Record& result) = nullptr;
   void (*canvasses)(const wire::Record& question) = nullptr;
   void (*delegations)() = nullptr;
+  bool (*has_unreceived)() = nullptr;  // messages
 };
 
 inline Listeners listeners;

@@ -14,6 +14,7 @@ namespace tidelock::mpi::port {
 namespace {
 
 using Handler = void (*)(int, siginfo_t*, void*);
+using Streams = std::array<pollfd, 2>;
 
 constexpr int kLookEveryMs = 10;
 constexpr int kLooks = 100;
@@ -23,11 +24,18 @@ pid_t rank_process = 0;
 std::array<char, 64> output_file{};
 std::atomic<bool> is_saver = false;
 std::atomic<bool> stays = false;
-bool has_own_handler = false;  // or had one, at its first State or Queue call
+bool has_own_handler = false;  // or had one, at some State or Queue call
 
 bool is_installed(int signal, Handler handler) {
   struct sigaction action {};
   return sigaction(signal, nullptr, &action) == 0 && action.sa_sigaction == handler;
+}
+
+sigset_t only_sigterm() {
+  sigset_t set;
+  sigemptyset(&set);
+  sigaddset(&set, SIGTERM);
+  return set;
 }
 
 void install_if_fatal(int signal, Handler handler) {
@@ -35,6 +43,7 @@ void install_if_fatal(int signal, Handler handler) {
   if (sigaction(signal, nullptr, &action) != 0 || action.sa_handler != SIG_DFL) return;
   rank_process = getpid();
   action.sa_sigaction = handler;
+  action.sa_mask = only_sigterm();
   action.sa_flags = SA_SIGINFO | SA_RESTART;
   sigaction(signal, &action, nullptr);
 }
@@ -57,10 +66,19 @@ bool is_spared_soon() {
   return is_spared();
 }
 
+Streams look_at_streams(int wait_ms) {
+  Streams streams{{{.fd = STDOUT_FILENO}, {.fd = STDERR_FILENO}}};
+  ::poll(streams.data(), streams.size(), wait_ms);
+  return streams;
+}
+
+bool has_dead_filter(const Streams& streams) {
+  return ((streams[0].revents | streams[1].revents) & POLLERR) != 0;
+}
+
 // A stream whose filter has died joins the other, or else goes to a file.
 void bypass_dead_filters(int wait_ms) {
-  std::array<pollfd, 2> streams{{{.fd = STDOUT_FILENO}, {.fd = STDERR_FILENO}}};
-  ::poll(streams.data(), streams.size(), wait_ms);
+  const Streams streams = look_at_streams(wait_ms);
   const auto other = std::ranges::find(streams, 0, &pollfd::revents);
   Fd file;
   for (const pollfd& stream : streams) {
@@ -93,10 +111,15 @@ void on_sigterm(int signal, siginfo_t* info, void* /*context*/) {
   die_of(signal);
 }
 
+// What the program has written to any other pipe is lost, so its steps must not be saved. SIGTERM
+// is blocked at first, or its handler could mend a stream before this has seen it broken.
 void on_sigpipe(int signal, siginfo_t* /*info*/, void* /*context*/) {
   if (!is_installed(signal, on_sigpipe)) return;
   const int error = errno;
-  may_be_spared() && is_spared_soon() ? bypass_dead_filters(0) : die_of(signal);
+  if (!may_be_spared() || !has_dead_filter(look_at_streams(0))) return die_of(signal);
+  const sigset_t term = only_sigterm();
+  pthread_sigmask(SIG_UNBLOCK, &term, nullptr);
+  is_spared_soon() ? bypass_dead_filters(0) : die_of(signal);
   errno = error;
 }
 
@@ -110,12 +133,16 @@ void guard_against_sigterm() {
 }
 
 void note_saver() {
-  tell_engine(wire::Note{wire::Milestone::kSaves});
+  static bool is_told = false;
+  if (!std::exchange(is_told, true)) tell_engine(wire::Note{wire::Milestone::kSaves});
   if (!may_save_at_sigterm()) return;
-  is_saver = stays = true;
-  guard_against_sigterm();  // the program may have had a handler of its own for a while
-  has_own_handler = !is_installed(SIGTERM, on_sigterm);
+  stays = true;
+  // The program may have had a handler of its own for a while.
+  if (!is_saver.exchange(true)) guard_against_sigterm();
+  has_own_handler |= !is_installed(SIGTERM, on_sigterm);
 }
+
+void note_worker() { channel.mailbox->is_idle = true; }
 
 void vouch_for_end() {
   sigset_t blocked;

@@ -5,6 +5,7 @@
 #include "mpi/collective/collective.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/port/account.hpp"
+#include "mpi/port/sigterm.hpp"
 #include "mpi/port/unhurried.hpp"
 #include "mpi/state/meeting.hpp"
 #include "mpi/state/notices.hpp"
@@ -114,6 +115,7 @@ Vote hold_vote(Comm& comm, Series& series, const wire::CheckpointOffer& offer) {
 void meet(Comm& comm, const char* name, std::int64_t step) {
   message::begin_call();
   enlist();
+  port::note_worker();
   has_offered = true;
   Offers& offers = offers_on(comm);
   Series& series = bring_to_front(offers, checkpoint::checked_name(name));
@@ -181,6 +183,7 @@ void end_task(std::string_view task, const Group& taker) {
 
 void await_leave_to_take() {
   enlist();
+  port::note_worker();
   stand_still_between_tasks(has_offered);
 }
 

@@ -13,9 +13,10 @@ bool is_enlisted = false;
 }  // namespace
 
 void enlist() {
-  if (std::exchange(is_enlisted, true)) return;
-  port::tell_engine(
-      wire::CheckpointCall{.call = fresh_contexts(1), .task = wire::CheckpointTask::kEnlist});
+  if (!std::exchange(is_enlisted, true)) {
+    port::tell_engine(
+        wire::CheckpointCall{.call = fresh_contexts(1), .task = wire::CheckpointTask::kEnlist});
+  }
   port::note_saver();
 }
 
