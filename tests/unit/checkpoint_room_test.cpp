@@ -165,6 +165,60 @@ TEST(CheckpointRoom, ALargeRestoreBesideItsSourceCrossesOnceAndTheCopiesPartLate
   }
 }
 
+// A later job of seven machines, whose ranks are on the first.
+struct Resubmission {
+  explicit Resubmission(int seed) {
+    Story first(seed, 2, 3, sizes, &folder);
+    first.is_incompressible = true;
+    EXPECT_EQ(first.finish(first.save(1)), Outcome::kDone);
+    EXPECT_EQ(first.finish(first.sync(0)), Outcome::kDone);
+    job.emplace(seed, 7, 3, sizes, &folder).name = first.name;
+    job->is_incompressible = true;
+    if (seed % 2 == 0) job->least_claimed = 0;
+  }
+
+  const std::vector<std::size_t> sizes = std::vector(3, kSegment);
+  disk::ModelFiles folder;
+  std::optional<Story> job;
+};
+
+TEST(CheckpointRoom, ALoadGoesToMachinesThatHaveMemoryThoughOneOfThemFails) {
+  for (int seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Resubmission later(seed);
+    Story& job = *later.job;
+    for (MachineId id = 0; id < 7; ++id) job.limit_memory(id, id < 3 ? kSegment / 2 : kSegment);
+    const ModelCall& restore = job.restore(0);
+    job.run(static_cast<int>(job.below(120)));
+    job.strike(static_cast<Fault>(job.below(3)), 1 + job.below(6), nullptr);
+    for (int i = 0; i < 5; ++i, job.run()) job.pass_time(1s);
+    ASSERT_EQ(job.restored(restore), 1);
+  }
+}
+
+TEST(CheckpointRoom, ALoadLeavesRoomForTheArraysThatItIsToFill) {
+  Resubmission later(0);
+  Story& job = *later.job;
+  job.limit_memory(0, 4 * kSegment);
+  const ModelCall& restore = job.restore(0);
+  while (restore.members[0].result.outcome == Outcome::kNone) {
+    ASSERT_LE(job.memory(0), kSegment);
+    ASSERT_TRUE(job.step());
+  }
+  job.run();
+  EXPECT_EQ(job.restored(restore), 1);
+}
+
+TEST(CheckpointRoom, ALoadThatFitsNowhereFailsAndKeepsNothing) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Resubmission later(seed);
+    Story& job = *later.job;
+    for (MachineId id = 0; id < 7; ++id) job.limit_memory(id, id < 5 ? kSegment / 2 : kSegment);
+    EXPECT_EQ(job.finish(job.restore(0)), Outcome::kNoMemory);
+    EXPECT_EQ(job.memory(), 0);
+  }
+}
+
 TEST(CheckpointRoom, PromisesAddUpAndShrinkAsTheyAreUsed) {
   std::int64_t used = 0;
   Room room([&](std::int64_t bytes) { return used + bytes <= 100; }, [&] { return used; });

@@ -93,7 +93,7 @@ void Registrar::do_without_absentees() {
       const Order& order = each->second;
       const bool is_needless =
           order.verb == Verb::kDoubt || order.verb == Verb::kWrite ||
-          order.verb == Verb::kWriteNow ||
+          order.verb == Verb::kWriteNow || order.verb == Verb::kLoad ||
           (order.verb == Verb::kSettle && (phase_ != Phase::kFetching || order.keep == 0)) ||
           (order.verb == Verb::kReport && are_last_to_report);
       each = is_needless ? awaited_.erase(each) : std::next(each);

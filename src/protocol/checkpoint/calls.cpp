@@ -11,6 +11,7 @@ bool Calls::begin(Rank rank, const wire::CheckpointCall& call, Window window) {
   place->second.began = post_.now;
   place->second.is_offered = call.offer.machines != 0;
   place->second.join.claim.is_offer |= place->second.is_offered;
+  if (call.task == Task::kRestore) place->second.restoring = post_.host.room().restore(window.size);
   if (call.veto != Outcome::kNone) {
     veto(call.call, call.veto);
   } else if (call.task == Task::kSync && post_.disk == nullptr) {
@@ -64,6 +65,7 @@ void Calls::receive(const Result& note) {
   call.memory.reset();
   call.captured.reset();
   call.claim.reset();
+  call.restoring.reset();
   if (call.join.task == Task::kSave) {
     post_.host.save_ended({call.join.rank, call.name, result, post_.now - call.began,
                            call.join.member == 0, call.is_offered});

@@ -81,7 +81,16 @@ void Copies::start_write(const Duty& duty, Bytes tail) {
 void Copies::start_load(const Duty& duty, Bytes tail) {
   const auto location = wire::take<disk::Location>(tail);
   if (!location || post_.disk == nullptr) return answer(duty, Outcome::kFault);
-  const bool is_frugal = post_.host.room().is_tight(duty.order.size);
+  Room& room = post_.host.room();
+  if (const std::int64_t size = duty.order.size; room.is_large(size)) {
+    // The folder does not say how far the bytes will shrink.
+    const bool is_modest = duty.order.is_modest != 0;
+    const auto most = static_cast<std::int64_t>(std::min<std::uint64_t>(location->bytes, size));
+    auto& claim = find(duty.name, duty.order.segment)->draft->claim;
+    claim = room.claim(duty.name, is_modest ? most : 1, {.segment = size, .restores = is_modest});
+    if (!claim) return answer(duty, Outcome::kNoMemory);
+  }
+  const bool is_frugal = room.is_tight(duty.order.size);
   post_.disk->run(post_.host, [this, duty, is_frugal, &disk = *post_.disk, pool = post_.host.pool(),
                                location = *location] {
     const auto loaded = std::make_shared<Loaded>();
@@ -92,13 +101,17 @@ void Copies::start_load(const Duty& duty, Bytes tail) {
       if (wanted && loaded->outcome == Outcome::kDone) {
         slot->draft.emplace(std::exchange(loaded->image, {}));
         slot->complete = true;
+      } else if (wanted) {
+        keep_only(*slot, slot->settled);
       }
       loaded->image = {};
+      const bool is_short = wanted && loaded->outcome == Outcome::kNoMemory;
       post_.send(duty.registrar, duty.name,
                  Answer{.serial = duty.order.serial,
                         .segment = duty.order.segment,
                         .outcome = wanted ? loaded->outcome : Outcome::kAbandoned,
-                        .file_error = loaded->file_error});
+                        .file_error = loaded->file_error,
+                        .shortage = is_short ? shortage_of(duty.name) : Shortage::kNone});
     };
   });
 }

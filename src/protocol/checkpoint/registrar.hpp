@@ -5,9 +5,9 @@
 // registrar has been its successor, and takes over in the same way.
 //
 // registrar.cpp follows calls, failures and successors. rounds.cpp drops and copies again.
-// saves.cpp saves. restores.cpp restores and reads. disk_rounds.cpp writes, syncs and loads.
-// clearing.cpp makes room for captures. census.cpp makes a lost list again. recording.cpp tells the
-// recorders. absences.cpp does without a machine that is aside.
+// saves.cpp saves. restores.cpp restores and reads. disk_rounds.cpp writes and syncs. loads.cpp
+// loads. clearing.cpp makes room for captures. census.cpp makes a lost list again. recording.cpp
+// tells the recorders. absences.cpp does without a machine that is aside.
 #pragma once
 
 #include "protocol/checkpoint/term_state.hpp"
@@ -182,8 +182,14 @@ class Registrar : TermState {
   bool is_writing_at(MachineId machine) const;
   void answer_syncs(const Asked& asked, const Reply& reply);
   void finish_drop(Outcome outcome);
+
+  // loads.cpp
   void look_up();
   void start_load(const Reply& reply, const std::vector<disk::Location>& locations);
+  std::optional<StoreId> loader_of(std::uint32_t segment,
+                                   const std::set<MachineId>& passed_over) const;
+  void continue_load();
+  void note_refused_load(StoreId store, const Answer& answer);
   void finish_load();
 
   Post& post_;

@@ -45,7 +45,9 @@ std::shared_ptr<Claim> Room::claim(const wire::CheckpointName& name, std::int64_
                                    const Heed& heed) {
   const std::lock_guard lock(mutex_);
   if (heed.rank > 0) offered_ = {heed.segment, heed.rank};
-  const bool fits = bytes == 0 || has_room_(promised_ + bytes + kept_for(heed));
+  const bool fits =
+      bytes == 0 ||
+      has_room_(promised_ + bytes + std::max(kept_for(heed), heed.restores ? restoring_.load() : 0));
   return fits ? std::make_shared<Claim>(*this, name, bytes) : nullptr;
 }
 
@@ -58,6 +60,11 @@ std::int64_t Room::needed_beside(std::int64_t spare_bytes) {
 std::shared_ptr<void> Room::house() {
   ++housed_;
   return {this, [](Room* room) { --room->housed_; }};
+}
+
+std::shared_ptr<void> Room::restore(std::int64_t bytes) {
+  restoring_ += bytes;
+  return {this, [bytes](Room* room) { room->restoring_ -= bytes; }};
 }
 
 bool Room::has_rival(const wire::CheckpointName& name) {

@@ -38,6 +38,7 @@ struct Heed {
   std::int64_t segment = 0;   // the bytes that each saves,
   std::int64_t rank = 0;      // and all that it takes, if that is known
   bool first_copies = false;  // they also need room to capture
+  bool restores = false;      // those that are restoring may have yet to touch their arrays
 };
 
 class Room {
@@ -62,6 +63,8 @@ class Room {
   std::int64_t needed_beside(std::int64_t spare_bytes);
   // While the result lasts, one slot has its first copy, and needs no room kept for it.
   std::shared_ptr<void> house();
+  // While the result lasts, a rank is restoring that many bytes.
+  std::shared_ptr<void> restore(std::int64_t bytes);
   // Whether a draft of another name has memory, which it will give back.
   bool has_rival(const wire::CheckpointName& name);
 
@@ -80,6 +83,7 @@ class Room {
   const std::int64_t least_segment_;
   std::atomic<std::int64_t> promised_ = 0;
   std::atomic<std::int64_t> housed_ = 0;
+  std::atomic<std::int64_t> restoring_ = 0;  // bytes
   std::mutex mutex_;
   Heed offered_;  // of the last claim that knew its rank
   std::multiset<wire::CheckpointName> names_;

@@ -42,7 +42,7 @@ void Registrar::advance() {
       case Phase::kAsking:
         return;
       case Phase::kLoading:
-        finish_load();
+        continue_load();
         break;
       case Phase::kFetching:
         continue_restore();
@@ -209,7 +209,9 @@ void Registrar::order(StoreId store, Order order, Bytes tail) {
   }
   if (phase_ == Phase::kSaving) order.next = next_.listing(post_.layout.turnover());
   order.is_listed = !list_.segments.empty();
-  order.is_modest = phase_ == Phase::kSaving ? is_modest_ : is_clearing() && clearing_.is_modest;
+  order.is_modest = phase_ == Phase::kSaving || phase_ == Phase::kLoading
+                        ? is_modest_
+                        : is_clearing() && clearing_.is_modest;
   order.reach = reach_.position;
   order.unwritten = awaited_by(store, order);
   if (order.verb == Verb::kBegin || order.verb == Verb::kCopy || order.verb == Verb::kLoad ||
@@ -471,6 +473,8 @@ void Registrar::note_failure(StoreId store, const Order& order, const Answer& an
     asked_.reset();
   } else if (order.verb == Verb::kLoad && answer.outcome == Outcome::kFileError) {
     unreadable_.emplace(loading_.at(order.segment).pack, answer.file_error);
+  } else if (order.verb == Verb::kLoad && answer.outcome == Outcome::kNoMemory) {
+    note_refused_load(store, answer);
   } else if (phase_ == Phase::kRepairing) {
     strike(store, next_);
     if (source_lacks_it) strike(order.source, next_);

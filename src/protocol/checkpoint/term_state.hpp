@@ -136,7 +136,7 @@ class TermState {
   std::set<std::uint32_t> refused_;    // segments whose last partner has no memory for this save
   bool had_rival_ = false;             // see Facts
   bool waits_for_review_ = false;      // before it serves the next call
-  bool is_modest_ = false;             // as in Order, for this save
+  bool is_modest_ = false;             // as in Order, for this save or load
   bool must_press_ = false;            // since that has left a segment with no partner
   bool has_one_copy_ = false;          // this save is to have: see is_for_disk()
   bool writes_first_ = false;          // and so the list has, until its write has failed
