@@ -165,6 +165,32 @@ TEST(CheckpointRoom, ALargeRestoreBesideItsSourceCrossesOnceAndTheCopiesPartLate
   }
 }
 
+// The machines have room for a copy and a draft, and the write of the first save has a third.
+TEST(CheckpointRoom, ASaveWaitsForTheMemoryThatASlowWriteHolds) {
+  for (int seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    disk::ModelFiles folder;
+    Story story(seed, 2, 1, {kSegment}, &folder);
+    story.is_incompressible = true;
+    if (seed % 2 == 0) story.least_claimed = 0;
+    for (const MachineId id : {0, 1}) story.limit_memory(id, 2 * kSegment);
+    const auto pass = [&](int seconds) {
+      for (; seconds > 0; --seconds, story.run()) story.pass_time(1s);
+    };
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    story.disk_is_stuck = true;
+    pass(2);
+    ASSERT_EQ(story.finish(story.save(2)), Outcome::kDone);
+    const ModelCall& third = story.save(3);
+    pass(10);
+    ASSERT_EQ(third.outcome, Outcome::kNone);
+    story.disk_is_stuck = false;
+    pass(60);
+    ASSERT_EQ(third.outcome, Outcome::kDone);
+    ASSERT_EQ(story.settled_step(), 3);
+  }
+}
+
 // A later job of seven machines, whose ranks are on the first.
 struct Resubmission {
   explicit Resubmission(int seed) {

@@ -148,6 +148,7 @@ bool Copies::holds_any() const {
 
 // A transfer that needed another copy finds it gone at its next piece.
 void Copies::keep_only(Slot& slot, Serial copy) {
+  if (slot.settled != copy) recall_loan(slot);
   if (slot.draft && slot.drafted == copy && slot.complete) {
     // A registrar waits for one merge before it orders the next draft from the same base.
     slot.merging = std::move(slot.draft);
@@ -170,7 +171,8 @@ void Copies::start_draft(Slot& slot, const Order& order) {
 }
 
 Shortage Copies::shortage_of(const Name& name) {
-  return post_.host.room().has_rival(name) ? Shortage::kBesideRivals : Shortage::kLasting;
+  const bool may_pass = post_.host.room().has_rival(name) || is_disk_in_the_way(name);
+  return may_pass ? Shortage::kBesideRivals : Shortage::kLasting;
 }
 
 void Copies::empty_draft(const Name& name, Slot& slot) {

@@ -7,6 +7,7 @@
 
 #include "base/buffer.hpp"
 #include "protocol/checkpoint/calls.hpp"
+#include "protocol/checkpoint/disk.hpp"
 #include "protocol/checkpoint/image.hpp"
 #include "protocol/checkpoint/send_queue.hpp"
 
@@ -46,6 +47,7 @@ class Copies {
     Term term;           // of the last registrar that knew of it
     Serial settled = 0;  // the copy in `image`, once `merging` is over
     Image image;
+    std::weak_ptr<Disk::Loan> loan;  // of that
     std::optional<Draft> merging;
     Serial drafted = 0;
     std::optional<Draft> draft;
@@ -174,6 +176,8 @@ class Copies {
 
   // disk_copies.cpp
   void await_on_disk(Slot& slot, SaveId save);
+  void recall_loan(Slot& slot);
+  bool is_disk_in_the_way(const Name& name);
   void start_write(const Duty& duty, Bytes tail);
   void start_load(const Duty& duty, Bytes tail);
 

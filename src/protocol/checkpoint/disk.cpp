@@ -106,7 +106,11 @@ void Disk::write_pack(const Writes& writes) {
   try {
     require_owner(files, owner_file);
     disk::PackWriter pack(files, id);
-    for (const auto& write : writes) add_segment(pack, write->image);
+    for (const auto& write : writes) {
+      add_segment(pack, write->image);
+      // A sync may take long. The store lets go, since it may then change the pages.
+      hand_over(*write->host, [write] { write->give_back(); });
+    }
     locations = pack.finish();
     files.sync_names();
     failing_ = false;

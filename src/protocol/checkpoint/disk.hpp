@@ -20,14 +20,22 @@ Outcome outcome_of(const disk::FileError& error);
 
 class Disk {
  public:
+  // It lasts for as long as a write needs a store's copy.
+  struct Loan {
+    std::shared_ptr<void> overdue;  // once the store has replaced that copy: see overdue()
+  };
+
   struct Write {
     Host* host = nullptr;
     Name name;
     Part part;    // its location and outcome are filled in
     Image image;  // shares its blocks with the store's copy, which leaves them as they are
+    std::shared_ptr<Loan> loan;
     bool is_awaited = false;  // by a sync
     std::string trouble;
     std::function<void(Write&)> done;  // in the store
+
+    void give_back() { image = {}, loan.reset(); }
   };
 
   Disk(disk::Files& its_files, std::uint32_t its_job, MachineId self)
@@ -40,6 +48,9 @@ class Disk {
   void run_apart(std::function<std::function<void()>()> task);
   // Null if memory is short.
   virtual Block allocate(std::size_t bytes) = 0;
+  std::shared_ptr<void> overdue() const { return overdue_; }
+  // Whether a write has memory that no store needs, and which it will give back.
+  bool has_overdue() const { return overdue_.use_count() > 1; }
   // No store is called afterwards. Tasks may yet be stuck in a file system, and use this object.
   void leave_stores();
   // Changes a save that counts in `awaited`. Either may be none.
@@ -92,6 +103,7 @@ class Disk {
   void hand_over(Host& host, std::function<void()> action);
 
   const MachineId self_;
+  const std::shared_ptr<void> overdue_ = std::make_shared<char>();
   std::mutex mutex_;
   std::map<std::pair<Name, std::uint32_t>, std::shared_ptr<Write>> waiting_;  // by segment
   bool writing_ = false;

@@ -52,25 +52,40 @@ void Copies::receive(StoreId /*from*/, const Name& name, const Written& written)
   erase_if_empty({name, written.segment});
 }
 
+// The slot's settled copy is being replaced, or freed.
+void Copies::recall_loan(Slot& slot) {
+  if (const auto loan = std::exchange(slot.loan, {}).lock()) loan->overdue = post_.disk->overdue();
+}
+
+// A save needs more while its base is being written, since it cannot log changes to that.
+bool Copies::is_disk_in_the_way(const Name& name) {
+  bool is_lent = false;
+  for_each_slot(name, [&](const Key&, Slot& slot) { is_lent |= !slot.loan.expired(); });
+  return is_lent || (post_.disk != nullptr && post_.disk->has_overdue());
+}
+
 // The answer says only that the copy is safe from later saves. The cataloguer hears the rest.
 void Copies::start_write(const Duty& duty, Bytes tail) {
   const auto part = wire::take<Part>(tail);
-  const Slot* slot = find(duty.name, duty.order.segment);
+  Slot* slot = find(duty.name, duty.order.segment);
   if (!part || post_.disk == nullptr) return answer(duty, Outcome::kFault);
   if (slot == nullptr || slot->settled != duty.order.keep || slot->settled == 0 || slot->merging ||
       slot->draft) {
     return answer(duty, Outcome::kMissing);
   }
   const auto done = [this](Disk::Write& write) {
-    write.image = {};
+    write.give_back();
     if (!write.trouble.empty()) post_.host.checkpoint_event({.trouble = write.trouble});
     const StoreId cataloguer = post_.cataloguer(write.part.term);
     if (!post_.failed(cataloguer)) post_.send(cataloguer, write.name, write.part);
   };
+  std::shared_ptr<Disk::Loan> loan = slot->loan.lock();
+  if (!loan) slot->loan = loan = std::make_shared<Disk::Loan>();
   post_.disk->write({&post_.host,
                      duty.name,
                      *part,
                      slot->image,
+                     std::move(loan),
                      duty.order.verb == Order::Verb::kWriteNow,
                      {},
                      done});
