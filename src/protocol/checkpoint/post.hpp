@@ -28,6 +28,9 @@ class Post {
     return lost_cataloguers_;
   }
 
+  // Each repair is in some lists that are searched, at every store that takes part in it.
+  bool may_repair_more() const { return repairing.size() < kMostRepairs; }
+
   Serial next_serial(const Name& name) { return term(name).first_serial() + ++serials_; }
 
   // Returns the space for `tail_bytes` more.
@@ -43,8 +46,11 @@ class Post {
   Host& host;
   const Time& now;
   Disk* const disk;
+  std::set<Name> repairing;  // whose registrars are at this store
 
  private:
+  static constexpr std::size_t kMostRepairs = 64;
+
   Serial serials_ = 0;
   std::uint32_t lost_cataloguers_ = 0;
 };

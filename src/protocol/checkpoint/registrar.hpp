@@ -39,8 +39,16 @@ class Registrar : TermState {
   void advance();
 
   bool wants_tick() const {
-    return review_at_.has_value() || recording_.has_value() || phase_ == Phase::kChecking ||
+    if (!awaited_.empty() || !behind_.empty()) return false;
+    return (review_at_ && !is_held_back()) || recording_ || phase_ == Phase::kChecking ||
            (leading_ && counted_ && !asked_);
+  }
+  bool is_repairing() const { return phase_ == Phase::kRepairing; }
+  // Its review waits until the store has fewer repairs under way. That keeps no rank waiting.
+  bool is_held_back() const {
+    return phase_ == Phase::kIdle && review_at_ && *review_at_ <= post_.now &&
+           !post_.may_repair_more() && calls_.empty() && clearing_.members.empty() &&
+           is_in_memory();
   }
   // Whether it has nothing to keep and nothing to do.
   bool unneeded() const;

@@ -88,7 +88,8 @@ bool Registrar::start_something() {
                                waiting(Task::kSave) != nullptr && list_.surviving(post_) == 2;
   const bool is_put_off =
       save_goes_first || (!queue_.empty() && queue_.front() == ahead_of_repair_);
-  if (review_at_ && *review_at_ <= post_.now && !is_put_off && review()) return true;
+  if (review_at_ && *review_at_ <= post_.now && !is_put_off && !is_held_back() && review())
+    return true;
   if (follow_up_on_disk()) return true;
   if (waits_for_review_ && !is_put_off) return false;
   // Its own write could not begin before that one has ended.

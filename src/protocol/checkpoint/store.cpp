@@ -55,6 +55,7 @@ void CheckpointStore::receive(StoreId from, Bytes body) {
   const bool is_current = envelope->term == post_.term(envelope->name) && !is_for_old_seat;
   if (is_current || !ends_with_term(envelope->topic)) {
     dispatch(from, *envelope, body);
+    let_repairs_go();
   } else {
     post_.send(from, envelope->name, Outdated{});
   }
@@ -160,7 +161,7 @@ void CheckpointStore::take_folder_if_due() {
 void CheckpointStore::leave_seat() {
   for (auto& [name, registrar] : registrars_) registrar.give_up_list();
   registrars_.clear();
-  for (std::set<Name>* names : {&due_, &moving_}) names->clear();
+  for (std::set<Name>* names : {&due_, &held_back_, &post_.repairing, &moving_}) names->clear();
   if (cataloguer_) former_cataloguers_.emplace_back(std::move(cataloguer_))->resign();
 }
 
@@ -174,6 +175,15 @@ void CheckpointStore::tick() {
   copies_.drop_stale_bookings();
   if (cataloguer_) cataloguer_->tick();
   for (const Name& name : due) advance(registrars_.find(name));
+  let_repairs_go();
+}
+
+void CheckpointStore::let_repairs_go() {
+  while (!held_back_.empty() && post_.may_repair_more() && !expelled()) {
+    const auto next = held_back_.upper_bound(last_let_go_);
+    last_let_go_ = next == held_back_.end() ? *held_back_.begin() : *next;
+    advance(registrars_.find(last_let_go_));
+  }
 }
 
 void CheckpointStore::advance(Registrars::iterator place) {
@@ -183,7 +193,9 @@ void CheckpointStore::advance(Registrars::iterator place) {
   const auto note = [&](std::set<Name>& names, bool is_among) {
     is_among&& is_needed ? void(names.insert(place->first)) : void(names.erase(place->first));
   };
+  note(post_.repairing, registrar.is_repairing());
   note(due_, registrar.wants_tick());
+  note(held_back_, registrar.is_held_back());
   note(moving_, registrar.is_moving_list());
   fellows_.follow(place->first, registrar.reach_of_list());
   if (!is_needed) registrars_.erase(place);

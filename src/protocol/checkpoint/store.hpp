@@ -80,6 +80,7 @@ class CheckpointStore {
   Cataloguer& cataloguer(std::uint32_t term);
   void leave_seat();
   void advance(Registrars::iterator registrar);
+  void let_repairs_go();
 
   Post post_;
   Calls calls_{post_};
@@ -90,6 +91,8 @@ class CheckpointStore {
   bool has_saved_or_restored_ = false;
   // Some of their names, so that only news of a machine costs in proportion to all.
   std::set<Name> due_;  // at the next tick
+  std::set<Name> held_back_;
+  Name last_let_go_;  // of those, which take turns
   std::set<Name> moving_;
   FellowCount fellows_{post_};
   std::unique_ptr<Cataloguer> cataloguer_;
