@@ -1,7 +1,9 @@
 #include "mpi/state/arrays.hpp"
 
-#include "mpi/datatype/cursor.hpp"
+#include "data/strided.hpp"
 #include "mpi/memory/heap.hpp"
+#include "wire/array_table.hpp"
+#include "wire/rma.hpp"
 
 namespace tidelock::mpi::state {
 namespace {
@@ -14,6 +16,30 @@ struct Array {
 
 // Never destroyed, since they may outlive the table of datatypes.
 auto& arrays = *new std::map<std::string, Array, std::less<>>;
+
+std::int64_t address_of(const Array& array, std::int64_t offset) {
+  return reinterpret_cast<std::int64_t>(byte_at(array.buffer, offset));
+}
+
+// As one item.
+void add_layout(std::vector<Run>& table, const Array& array, const Layout& layout) {
+  const std::size_t mark = table.size();
+  table.emplace_back();
+  for (const Run& run : layout.runs) table.emplace_back(run).offset = address_of(array, run.offset);
+  for (const Layout& part : layout.parts) add_layout(table, array, part);
+  const auto entries = static_cast<std::int64_t>(table.size() - mark - 1);
+  table[mark] = wire::repeat_mark(entries, layout.repeats, layout.period);
+}
+
+// It has some bytes.
+void add_array(std::vector<Run>& table, const Array& array) {
+  const Datatype& type = *array.type;
+  const auto [begin, end] = type.span(array.count);
+  if (const auto place = memory::Block::find(byte_at(array.buffer, begin), end - begin))
+    table.push_back(wire::arena_mark(static_cast<std::int64_t>(*place) - address_of(array, begin)));
+  if (!type.dense) return add_layout(table, array, type.layout.repeated(array.count, type.extent));
+  table.push_back({address_of(array, begin), end - begin});
+}
 
 }  // namespace
 
@@ -41,10 +67,9 @@ wire::CheckpointArrays describe(std::span<const Run> runs) {
 Segment::Segment() : runs(1) {
   for (const auto& [label, array] : arrays) {
     const std::int64_t bytes = contents.sizes[label] = array.type->bytes(array.count);
-    for (Cursor cursor(*array.type, array.count); !cursor.done();) {
-      Run& run = runs.emplace_back(cursor.next(cursor.remaining()));
-      run.offset = reinterpret_cast<std::int64_t>(byte_at(array.buffer, run.offset));
-    }
+    if (bytes > 0) add_array(runs, array);
+    if (!array.type->dense && !all_addresses)
+      all_addresses.emplace(ContextId{}, nullptr, wire::kFarthest, nullptr);
     if (padding_after(bytes) != 0)
       runs.push_back(run_of(wire::bytes_of(padding).first(padding_after(bytes))));
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "mpi/datatype/datatype.hpp"
+#include "mpi/rma/own_copies.hpp"
 #include "mpi/state/contents.hpp"
 #include "wire/checkpoint.hpp"
 
@@ -11,7 +12,7 @@ void protect(std::string_view label, void* buffer, std::int64_t count, const Dat
 void unprotect(std::string_view label);
 std::int64_t protected_bytes();
 
-// The engine reads or writes these runs, whose offsets are addresses, as one segment.
+// The engine reads or writes these as one segment: see wire/array_table.hpp.
 wire::CheckpointArrays describe(std::span<const Run> runs);
 inline Run run_of(Bytes bytes) {
   return {reinterpret_cast<std::int64_t>(bytes.data()), std::ssize(bytes)};
@@ -27,6 +28,7 @@ struct Segment {
   std::vector<std::byte> table;
   std::uint64_t padding = 0;
   std::vector<Run> runs;  // the table, and then each array and its padding
+  std::optional<rma::OwnPart> all_addresses;  // so that this rank can store short blocks itself
 };
 
 }  // namespace tidelock::mpi::state

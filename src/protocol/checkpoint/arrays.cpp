@@ -1,78 +1,139 @@
 #include "protocol/checkpoint/arrays.hpp"
 
+#include "base/buffer.hpp"
 #include "data/strided.hpp"
-#include "protocol/checkpoint/notes.hpp"
+#include "protocol/checkpoint/array_map.hpp"
+#include "wire/array_table.hpp"
+#include "wire/rma.hpp"
 
 namespace tidelock::protocol::checkpoint {
 namespace {
 
-constexpr std::int64_t kFarthest = std::int64_t{1} << 60;
 constexpr std::uint64_t kRunsAtOnce = 2048;  // so that a false count takes no memory
+constexpr std::int64_t kPage = 4096;         // or a part of one
 
-bool is_sound(const Run& run) {
-  return run.length > 0 && run.count > 0 && run.count <= kLargestSegment / run.length &&
-         run.offset >= 0 && run.offset < kFarthest && run.stride < kFarthest / run.count &&
-         run.stride > -kFarthest / run.count;
+// None if it cannot be read.
+std::optional<std::vector<Run>> read_table(Memory& all, const wire::CheckpointArrays& arrays) {
+  if (arrays.runs >= wire::kFarthest) return std::nullopt;
+  std::vector<Run> table;
+  while (table.size() < arrays.count) {
+    const std::size_t had = table.size();
+    table.resize(had + std::min(arrays.count - had, kRunsAtOnce));
+    const MutableBytes added = std::as_writable_bytes(std::span(table).subspan(had));
+    const Run place{static_cast<std::int64_t>(arrays.runs + had * sizeof(Run)), std::ssize(added)};
+    if (all.read({&place, 1}, added.data()) != Memory::Result::kDone) return std::nullopt;
+  }
+  return table;
 }
 
+// An array in the arena is read from the arena's file, where a hole stays one. Reading it through
+// its rank's mapping would give each page memory.
 class Arrays final : public Memory {
  public:
   explicit Arrays(std::unique_ptr<Memory> all) : Memory(nullptr), all_(std::move(all)) {}
 
-  std::int64_t size() const { return starts_.back(); }
+  const ArrayMap& map_of_arrays() const { return map_; }
 
-  bool take_table(const wire::CheckpointArrays& table) {
-    if (table.runs >= kFarthest) return false;
-    while (runs_.size() < table.count) {
-      const std::size_t had = runs_.size();
-      runs_.resize(had + std::min(table.count - had, kRunsAtOnce));
-      const std::span added = std::span(runs_).subspan(had);
-      const Run place{static_cast<std::int64_t>(table.runs + had * sizeof(Run)),
-                      static_cast<std::int64_t>(added.size_bytes())};
-      if (all_->read({&place, 1}, std::as_writable_bytes(added).data()) != Result::kDone)
-        return false;
-      for (const Run& run : added) {
-        if (!is_sound(run) || !is_size(size() + run.bytes())) return false;
-        starts_.push_back(size() + run.bytes());
+  bool take_table(std::span<const Run> table, const OpenMemory& open) {
+    while (!table.empty()) {
+      std::optional<std::int64_t>& shift = shifts_.emplace_back();
+      if (wire::is_arena_mark(table.front())) {
+        shift = table.front().offset;
+        table = table.subspan(1);
+        if (!arena_) arena_ = open(wire::Backing::kArena);
+        if (!arena_ || *shift >= wire::kFarthest || *shift <= -wire::kFarthest) return false;
       }
+      if (!map_.take_item(table)) return false;
     }
     return true;
   }
 
-  Result read(std::span<const Run> runs, std::byte* packed) override {
-    return all_->read(addresses_of(runs), packed);
+  bool is_hole(std::int64_t offset, std::int64_t length) const override {
+    const std::size_t item = map_.item_at(offset);
+    if (!shifts_[item] || offset + length > map_.bytes_of(item).end) return false;
+    Places places{.is_by_field = true};
+    map_.find({offset, offset + length}, places, 0, *shifts_[item]);
+    const auto [begin, end] = stretch_of(places.runs);
+    return arena_->is_hole(begin, end - begin);
   }
+
+  Result read(std::span<const Run> runs, std::byte* packed) override {
+    bool is_read = true;
+    for_each_block(runs, [&](Stretch rest) {
+      while (is_read && !rest.empty()) {
+        const std::size_t item = map_.item_at(rest.begin);
+        const Stretch part = rest.within(map_.bytes_of(item));
+        Places places;
+        map_.find(part, places, 0, shifts_[item].value_or(0));
+        is_read = shifts_[item] ? read_arena(places.runs, packed)
+                                : all_->read(places.runs, packed) == Result::kDone;
+        packed += part.end - part.begin;
+        rest.begin = part.end;
+      }
+    });
+    return is_read ? Result::kDone : Result::kFault;
+  }
+
+  // Short blocks are stored by the rank, which waits in its call, and takes few runs at a time.
   Moved write(std::span<const Run> runs, const std::byte* packed) override {
-    return all_->write(addresses_of(runs), packed);
+    Places places{.is_by_field = true};
+    std::int64_t at = 0;
+    for_each_block(runs, [&](const Stretch& block) {
+      map_.find(block, places, std::exchange(at, at + block.end - block.begin));
+    });
+    thread_local Buffer fields;
+    for (std::size_t first = 0; first < places.runs.size(); first += wire::kFragmentRuns) {
+      const std::size_t count = std::min(wire::kFragmentRuns, places.runs.size() - first);
+      fields.clear();
+      for (std::size_t i = first; i < first + count; ++i) {
+        const Run& run = places.runs[i];
+        const auto [from, step] = places.packings[i];
+        gather(fields.extend(run.bytes()), packed, Run{from, run.length, run.count, step});
+      }
+      const Moved moved = all_->store(std::span(places.runs).subspan(first, count), fields.data());
+      if (moved.result != Result::kDone) return {moved.result};
+    }
+    return {};
   }
 
  private:
-  std::vector<Run> addresses_of(std::span<const Run> runs) const {
-    std::vector<Run> found;
+  // Short blocks share the read of their page.
+  bool read_arena(std::span<const Run> runs, std::byte* packed) {
+    const auto fill = [&](const Run& run, std::byte* to) {
+      return arena_->read({&run, 1}, to) == Result::kDone;
+    };
+    std::array<std::byte, kPage> page;
+    std::optional<std::int64_t> start;  // of that
+    bool is_read = true;
     for_each_block(runs, [&](const Stretch& block) {
-      const auto first = std::ranges::upper_bound(starts_, block.begin) - 1;
-      const auto end = std::ranges::lower_bound(starts_, block.end);
-      const std::vector<Run> parts =
-          slice(std::span(runs_).subspan(first - starts_.begin(), end - first),
-                block.begin - *first, block.end - *first);
-      found.insert(found.end(), parts.begin(), parts.end());
+      const std::int64_t length = block.end - block.begin;
+      const std::int64_t own = block.begin & -kPage;
+      if (block.end > own + kPage) {
+        is_read = is_read && fill({block.begin, length}, packed);
+      } else {
+        is_read = is_read && (std::exchange(start, own) == own || fill({own, kPage}, page.data()));
+        if (is_read) copy_block(packed, &page[block.begin - own], length);
+      }
+      packed += length;
     });
-    return found;
+    return is_read;
   }
 
   const std::unique_ptr<Memory> all_;
-  std::vector<Run> runs_;
-  std::vector<std::int64_t> starts_{0};  // of each run in the segment, and then its end
+  std::unique_ptr<Memory> arena_;
+  ArrayMap map_;
+  std::vector<std::optional<std::int64_t>> shifts_;  // of its items, into the arena
 };
 
 }  // namespace
 
-Window open_arrays(std::unique_ptr<Memory> all, const wire::CheckpointArrays& arrays) {
-  if (!all) return {};
-  auto memory = std::make_shared<Arrays>(std::move(all));
-  if (!memory->take_table(arrays)) return {};
-  const std::int64_t size = memory->size();
-  return {std::move(memory), size};
+Window open_arrays(const OpenMemory& open, const wire::CheckpointArrays& arrays) {
+  std::unique_ptr<Memory> all = open(wire::Backing::kProcess);
+  const auto table = all ? read_table(*all, arrays) : std::nullopt;
+  const auto memory = std::make_shared<Arrays>(std::move(all));
+  if (!table || !memory->take_table(*table, open)) return {};
+  const ArrayMap& map = memory->map_of_arrays();
+  return {memory, map.bytes(), map.blocks() > map.bytes() / kPage};
 }
 
 }  // namespace tidelock::protocol::checkpoint

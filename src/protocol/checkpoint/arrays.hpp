@@ -2,11 +2,14 @@
 #pragma once
 
 #include "protocol/checkpoint/host.hpp"
+#include "wire/control.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
-// The offsets of `all` are the rank's addresses. The window has no memory if the table of arrays
-// cannot be read, or makes no sense.
-Window open_arrays(std::unique_ptr<Memory> all, const wire::CheckpointArrays& arrays);
+// All of the rank's process, whose offsets are addresses, or all of the arena.
+using OpenMemory = std::function<std::unique_ptr<Memory>(wire::Backing)>;
+
+// The window has no memory if the table of arrays cannot be read, or makes no sense.
+Window open_arrays(const OpenMemory& open, const wire::CheckpointArrays& arrays);
 
 }  // namespace tidelock::protocol::checkpoint

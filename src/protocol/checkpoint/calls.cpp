@@ -8,6 +8,7 @@ bool Calls::begin(Rank rank, const wire::CheckpointCall& call, Window window) {
   const auto [place, added] =
       calls_.try_emplace(call.call, Call{call.name, note, std::move(window.memory)});
   if (!added) return false;
+  place->second.is_scattered = window.is_scattered;
   place->second.began = post_.now;
   place->second.is_offered = call.offer.machines != 0;
   place->second.join.claim.is_offer |= place->second.is_offered;

@@ -21,6 +21,8 @@ class Calls {
   Memory* memory(CallId id, std::int64_t size) const;
   // The same, for a window that has room for that stretch of a segment.
   Memory* memory_for(CallId id, const Stretch& stretch) const;
+  // See Window.
+  bool is_scattered(CallId id) const { return calls_.contains(id) && calls_.at(id).is_scattered; }
   // Gives the window back to the program.
   void note_captured(CallId id, Image copy, std::shared_ptr<Claim> claim);
   // For want of memory, the rank waits until the save is over.
@@ -43,6 +45,7 @@ class Calls {
     std::optional<Term> joined_in;
     Time began{};
     bool written = false;
+    bool is_scattered = false;
     bool is_offered = false;
   };
 

@@ -78,6 +78,7 @@ class Copies {
     Name name;
     StoreId registrar;
     Order order;
+    bool is_scattered = false;  // as in Pull
     std::uint32_t uncredited = 0;
     Shortage source_shortage{};
     std::shared_ptr<void> haste;  // see SendQueue

@@ -20,6 +20,7 @@ using Block = std::shared_ptr<std::byte>;
 struct Window {
   std::shared_ptr<Memory> memory;
   std::int64_t size = 0;
+  bool is_scattered = false;  // in short blocks, so that a piece may take long to write
 };
 
 // A save of the store's own rank.

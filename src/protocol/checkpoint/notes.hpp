@@ -332,7 +332,8 @@ struct Pull {
   Shape shape{};
   Serial copy = 0;
   Stretch stretch = Stretch::everything();  // the pieces that meet it are sent
-  std::uint64_t is_awaited = 0;             // by a restore
+  std::uint32_t is_awaited = 0;             // by a restore
+  std::uint32_t is_scattered = 0;           // the window that takes it
 };
 
 // Tells the registrar that a repair's transfer must wait for its turn: see SendQueue.

@@ -14,6 +14,10 @@ using Verb = Order::Verb;
 // A piece that is much shorter than it stands for is still work for its receiver.
 constexpr std::size_t kLeastCharge = kPieceBytes / 16;
 
+std::size_t charge_for(std::size_t bytes, bool is_scattered) {
+  return std::max<std::size_t>(bytes, is_scattered ? kPieceBytes : kLeastCharge);
+}
+
 // Each holds a piece for the length of one call.
 thread_local Buffer of_window;
 thread_local Buffer of_copy;
@@ -105,10 +109,11 @@ void Copies::start_inflow(const Duty& duty) {
   const Shape shape = order.is_for_window()     ? Shape::kAll
                       : order.changes_only != 0 ? Shape::kChanges
                                                 : Shape::kAllButZeros;
-  post_.send(
-      order.source, duty.name,
-      Pull{order.serial, order.segment, shape, order.source_copy, order.stretch, order.is_awaited});
-  inflows_.push_back(duty);
+  const bool is_scattered = order.is_for_window() && calls_.is_scattered(order.call);
+  post_.send(order.source, duty.name,
+             Pull{order.serial, order.segment, shape, order.source_copy, order.stretch,
+                  order.is_awaited, is_scattered});
+  inflows_.emplace_back(duty).is_scattered = is_scattered;
   if ((order.is_for_window() || order.is_awaited != 0) &&
       order.source.machine != post_.self.machine)
     inflows_.back().haste = post_.host.send_queue().haste();
@@ -131,7 +136,7 @@ void Copies::receive(StoreId from, const Name& name, const Piece& piece, Bytes p
   const auto inflow = find_inflow(from, name, piece.serial, piece.segment);
   if (inflow == inflows_.end()) return;
   if (piece.is_captured != 0) post_.host.note_background_save();
-  inflow->uncredited += std::max(packed.size(), kLeastCharge);
+  inflow->uncredited += charge_for(packed.size(), inflow->is_scattered);
   const Outcome outcome = take(*inflow, piece, packed);
   if (outcome == Outcome::kNoMemory) {
     Slot& slot = *find(name, piece.segment);
@@ -191,7 +196,7 @@ Outcome Copies::take(const Duty& inflow, std::int64_t offset, const Coded& piece
   if (part.empty()) return Outcome::kNone;
   const std::byte* plain = piece.decode(length, of_copy, allowance);
   if (plain == nullptr) return Outcome::kFault;
-  allowance -= length / 8;
+  allowance -= inflow.is_scattered ? length : length / 8;
   const Bytes bytes(plain + (part.begin - offset), part.end - part.begin);
   const std::int64_t place = part.begin - order.stretch.begin;
   if (order.verb == Verb::kCompare)
@@ -429,7 +434,7 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
 
 // Returns the space for the bytes that follow it.
 std::byte* Copies::send_note(Outflow& outflow, Piece note, std::size_t bytes) {
-  const auto charge = static_cast<std::int64_t>(std::max(bytes, kLeastCharge));
+  const auto charge = static_cast<std::int64_t>(charge_for(bytes, outflow.pull.is_scattered != 0));
   outflow.credit -= charge;
   note.to_come = std::exchange(outflow.to_come, 0);
   if (note.to_come > 0) note.rank_bytes = find(outflow.name, note.segment)->rank_bytes;

@@ -313,8 +313,10 @@ checkpoint::Window CheckpointStores::open_arrays(Rank rank, wire::CheckpointCall
   checkpoint::Window window;
   Outcome failure = Outcome::kFault;
   try {
-    const wire::Expose all{.backing = wire::Backing::kProcess, .mark = call.arrays.mark};
-    window = checkpoint::open_arrays(host_.open_memory(rank, all), call.arrays);
+    const auto open = [&](wire::Backing backing) {
+      return host_.open_memory(rank, {.backing = backing, .mark = call.arrays.mark});
+    };
+    window = checkpoint::open_arrays(open, call.arrays);
   } catch (const std::system_error&) {
     failure = Outcome::kDenied;
   } catch (const std::bad_alloc&) {
