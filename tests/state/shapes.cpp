@@ -1,8 +1,10 @@
 // States that are large, sparse, strided or made of structs.
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <random>
+#include <span>
 #include <thread>
 
 #include "state/model.hpp"
@@ -107,16 +109,6 @@ double seconds_to_restore(std::vector<Particle>& all, MPI_Count count, MPI_Datat
 
 CASE(nested_types_are_saved_and_restored_as_they_are_packed) { check_types(150, 400'000); }
 
-// Such a rank leaves the stores to its engine.
-CASE(also_by_a_rank_that_blocks_the_signals_of_faults) {
-  sigset_t faults;
-  sigemptyset(&faults);
-  sigaddset(&faults, SIGSEGV);
-  pthread_sigmask(SIG_BLOCK, &faults, nullptr);
-  check_types(20, 200'000);
-  pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);
-}
-
 CASE(a_type_may_list_many_unlike_blocks) {
   std::vector<int> lengths;
   std::vector<int> places;
@@ -190,6 +182,16 @@ CASE(padded_structs_take_no_memory_for_each_element) {
   const double in_two = seconds_to_restore(all, kCount, reversed);
   std::fprintf(stderr, "block %.3f s, padded %.3f s, in two runs %.3f s\n", block, padded, in_two);
   CHECK(memory_kib(getpid(), "VmHWM") - before < 64 << 10);
+}
+
+// It comes last, since such a rank leaves the stores to its engine from then on.
+CASE(a_rank_may_block_the_signals_of_faults) {
+  sigset_t faults;
+  sigemptyset(&faults);
+  sigaddset(&faults, SIGSEGV);
+  pthread_sigmask(SIG_BLOCK, &faults, nullptr);
+  check_types(20, 200'000);
+  pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);
 }
 
 int main(int argc, char** argv) { return run_program(argc, argv); }
