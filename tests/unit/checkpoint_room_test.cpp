@@ -222,6 +222,25 @@ TEST(CheckpointRoom, ALoadGoesToMachinesThatHaveMemoryThoughOneOfThemFails) {
   }
 }
 
+TEST(CheckpointRoom, ALoadDoesWithoutAMachineThatIsSetAside) {
+  for (int seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Resubmission later(seed);
+    Story& job = *later.job;
+    job.limit_memory(0, kSegment / 2);
+    const auto silent = static_cast<MachineId>(1 + job.below(6));
+    const ModelCall& restore = job.restore(0);
+    job.run(static_cast<int>(job.below(60)));
+    job.silence(silent, true);
+    job.change_seat(silent);
+    for (int i = 0; i < 5; ++i, job.run()) job.pass_time(1s);
+    const bool may_have_it_all = job.memory(silent) >= static_cast<std::int64_t>(kSegment);
+    if (may_have_it_all) job.silence(silent, false);
+    job.run();
+    ASSERT_EQ(job.restored(restore), 1);
+  }
+}
+
 TEST(CheckpointRoom, ALoadLeavesRoomForTheArraysThatItIsToFill) {
   Resubmission later(0);
   Story& job = *later.job;

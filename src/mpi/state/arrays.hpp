@@ -27,7 +27,7 @@ struct Segment {
   Contents contents;
   std::vector<std::byte> table;
   std::uint64_t padding = 0;
-  std::vector<Run> runs;  // the table, and then each array and its padding
+  std::vector<Run> runs;                      // the table, and then each array and its padding
   std::optional<rma::OwnPart> all_addresses;  // so that this rank can store short blocks itself
 };
 

@@ -80,6 +80,8 @@ void Registrar::do_without_absentees() {
     return true;
   });
 
+  if (phase_ == Phase::kLoading) load_elsewhere();
+
   // What they would report could only complete what another has reported.
   const auto may_prove = [](const auto& found) {
     return found.second.is_sure != 0 || found.second.drafted != 0;
@@ -93,7 +95,7 @@ void Registrar::do_without_absentees() {
       const Order& order = each->second;
       const bool is_needless =
           order.verb == Verb::kDoubt || order.verb == Verb::kWrite ||
-          order.verb == Verb::kWriteNow || order.verb == Verb::kLoad ||
+          order.verb == Verb::kWriteNow ||
           (order.verb == Verb::kSettle && (phase_ != Phase::kFetching || order.keep == 0)) ||
           (order.verb == Verb::kReport && are_last_to_report);
       each = is_needless ? awaited_.erase(each) : std::next(each);

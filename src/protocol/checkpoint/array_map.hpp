@@ -47,7 +47,7 @@ class ArrayMap {
   std::int64_t count_ = 1;
   std::int64_t stride_ = 0;
   std::int64_t blocks_ = 0;
-  std::vector<Run> items_;  // the offset of a repeat's mark is its index in `repeats_`
+  std::vector<Run> items_;               // the offset of a repeat's mark is its index in `repeats_`
   std::vector<std::int64_t> starts_{0};  // of each item, and then their end
   std::vector<ArrayMap> repeats_;
 };

@@ -40,7 +40,7 @@ class Calls {
     Join join;
     std::shared_ptr<Memory> memory;
     std::optional<Image> captured;
-    std::shared_ptr<Claim> claim;  // for that
+    std::shared_ptr<Claim> claim;     // for that
     std::shared_ptr<void> restoring;  // see Room
     std::optional<Term> joined_in;
     Time began{};

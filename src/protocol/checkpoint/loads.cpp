@@ -36,6 +36,23 @@ void Registrar::start_load(const Reply& reply, const std::vector<disk::Location>
   for (std::size_t i = 0; i < locations.size(); ++i) next_.segments.push_back({size(i)});
 }
 
+// The machines that are away, except those which the call cannot do without.
+std::set<MachineId> Registrar::shunned_by_load() const {
+  std::set<MachineId> shunned = away_;
+  for (const auto& [i, member] : calls_.at(serving_).members) shunned.erase(member.store.machine);
+  return shunned;
+}
+
+void Registrar::load_elsewhere() {
+  const std::set<MachineId> shunned = shunned_by_load();
+  for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
+    Copy& copy = next_.segments[i].copies[0];
+    if (copy.serial == 0 || !shunned.contains(copy.store.machine)) continue;
+    awaited_.erase({copy.store, i});
+    copy = {};
+  }
+}
+
 // One that is not `passed_over`. A read brings it all in, for the reads that follow.
 std::optional<StoreId> Registrar::loader_of(std::uint32_t segment,
                                             const std::set<MachineId>& passed_over) const {
@@ -55,7 +72,7 @@ void Registrar::continue_load() {
   if (!unreadable_.empty()) return look_up();
   start_round(Phase::kLoading);
   std::set<MachineId> closed = full_;
-  closed.insert(away_.begin(), away_.end());
+  closed.merge(shunned_by_load());
   std::set<MachineId> closed_at_first = closed;
   for (const auto& [i, member] : calls_.at(serving_).members) {
     if (!is_modest_) closed_at_first.insert(member.store.machine);
@@ -64,7 +81,7 @@ void Registrar::continue_load() {
   bool is_whole = true;
   for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
     Copy& copy = next_.segments[i].copies[0];
-    if (copy.survives(post_) && !away_.contains(copy.store.machine)) continue;
+    if (copy.survives(post_)) continue;
     is_whole = false;
     copy = {};
     auto store = loader_of(i, closed_at_first);

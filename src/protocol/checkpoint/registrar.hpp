@@ -194,6 +194,8 @@ class Registrar : TermState {
   // loads.cpp
   void look_up();
   void start_load(const Reply& reply, const std::vector<disk::Location>& locations);
+  std::set<MachineId> shunned_by_load() const;
+  void load_elsewhere();
   std::optional<StoreId> loader_of(std::uint32_t segment,
                                    const std::set<MachineId>& passed_over) const;
   void continue_load();

@@ -46,8 +46,8 @@ std::shared_ptr<Claim> Room::claim(const wire::CheckpointName& name, std::int64_
   const std::lock_guard lock(mutex_);
   if (heed.rank > 0) offered_ = {heed.segment, heed.rank};
   const bool fits =
-      bytes == 0 ||
-      has_room_(promised_ + bytes + std::max(kept_for(heed), heed.restores ? restoring_.load() : 0));
+      bytes == 0 || has_room_(promised_ + bytes +
+                              std::max(kept_for(heed), heed.restores ? restoring_.load() : 0));
   return fits ? std::make_shared<Claim>(*this, name, bytes) : nullptr;
 }
 
