@@ -107,6 +107,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [one-stop](one-stop.md) | Who decides that a job stops, and how nothing is confirmed after its last image |
 | [last-saves](last-saves.md) | Several saves of a name, members' saves on disk, and `SIGTERM` where each host has its own launcher |
 | [short-of-memory](short-of-memory.md) | Saving where a machine cannot hold a second set of copies |
+| [scattered-arrays](scattered-arrays.md) | Restoring arrays that have gaps: the rank stores them, field by field |
 | [small-machines](small-machines.md) | One team on each machine of 4 GiB: room for ranks, booking and clearing, and the storm |
 | [copies-beside-epochs](copies-beside-epochs.md) | Keeping copies out of the way of epochs, and of restores |
 | [coded-copies](coded-copies.md) | Keeping copies compressed, and a restore that is the repair |
