@@ -30,7 +30,7 @@ void Registrar::start_load(const Reply& reply, const std::vector<disk::Location>
   loading_ = locations;
   unreadable_.clear();
   full_.clear();
-  had_rival_ = false;
+  had_rival_ = has_one_copy_ = false;
   is_modest_ = true;
   next_ = {.step = reply.step, .saved_at = post_.now, .save = reply.save, .edition = round_};
   for (std::size_t i = 0; i < locations.size(); ++i) next_.segments.push_back({size(i)});
