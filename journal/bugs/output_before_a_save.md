@@ -18,6 +18,10 @@ Each runtime's obvious call was wrong for a process that goes on:
 
 flang's own flush of all units has neither fault.
 
-**What is left.** No runtime knows a C++ file stream, or the units of a static libgfortran. netCDF's and HDF5's buffers are [a bug of their own](netcdf_records.md). A rank that takes no part in the call flushes nothing.
+A tester (a model) then lost the lines for a pipe that Python had opened after its first save, since only regular files prompted a new look. Pipes now do too (`state/python_unflushed`).
+
+**Cost.** That tester timed a Fortran take and result at 112 µs, against 30 µs before, and at 1,205 µs against 59 µs with 200 open units, in one run on busy cores. Each flush lists the open files, and asks for each one's unit. The units' numbers are not remembered: a file that is opened again can keep its descriptor and change its unit, and to flush a stale number can crash.
+
+**What is left.** Python's `bz2` and `lzma` have no call that writes a part of a stream. No runtime knows a C++ file stream, or the units of a static libgfortran. netCDF's and HDF5's buffers are [a bug of their own](netcdf_records.md). A rank that takes no part in the call flushes nothing.
 
 **Tests.** `lab/series_gap`, `clients/python_stop_loses_lines`, and `state/saved_output` for each language and call.

@@ -58,6 +58,7 @@ void flush_units_of(const Library& library, const std::vector<WrittenFile>& file
   const auto inquire = library.find<void(Inquiry*)>("_gfortran_st_inquire");
   const auto flush = library.find<void(std::int32_t*)>("_gfortran_flush_i4");
   for (const WrittenFile& file : files) {
+    if (file.is_pipe) continue;  // it buffers none
     // The two standard units may have one file.
     std::int32_t unit = file.descriptor == STDOUT_FILENO ? 6 : 0;
     if (file.descriptor <= STDERR_FILENO) flush(&unit);

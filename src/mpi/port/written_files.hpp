@@ -1,4 +1,4 @@
-// The regular files that this process has open for writing.
+// The regular files and pipes that this process has open for writing.
 #pragma once
 
 #include <sys/types.h>
@@ -10,6 +10,7 @@ namespace tidelock::mpi::port {
 struct WrittenFile {
   int descriptor = 0;
   ino_t inode = 0;
+  bool is_pipe = false;
 
   bool operator==(const WrittenFile&) const = default;
 };
