@@ -14,6 +14,7 @@
 #include <algorithm>
 #include <array>
 
+#include "harness/losses.hpp"
 #include "harness/program.hpp"
 
 using namespace test;
@@ -197,6 +198,7 @@ int main(int argc, char** argv) {
                 : MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, group, &cells, &window));
   if (option("errors", "return") != "fatal") MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
   if (is("state") && size > 0) CHECK_MPI(MPIX_State_protect("cells", cells, bytes, MPI_BYTE));
+  if (!is("checkpoint")) accept_losses();  // as the calls on a window's checkpoint do
   announce_ready();
   for (int i = 1; i < argc; ++i) {
     const std::string word = argv[i];

@@ -89,8 +89,8 @@ def test_a_window_that_is_lost_fails_the_job_unless_it_is_dropped(job, drops):
     assert ("could not be written" in result.stderr) == (drops == 0)
 
 
-def test_a_drop_is_finished_without_its_caller(mpi, job, tmp_path, monkeypatch):
+def test_a_drop_is_finished_without_its_caller(preload, job, tmp_path, monkeypatch):
     gate = tmp_path / "stuck"
-    monkeypatch.setenv("LD_PRELOAD", str(mpi.program("preload/libstuck_sync.so")), prepend=":")
+    preload("stuck_sync")
     monkeypatch.setenv("STUCK_WHILE", str(gate))
     job("a_drop_is_finished_without_its_caller", 1, ranks=5, machines=5, gate=gate)
