@@ -349,6 +349,9 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [stopped_waiter](bugs/stopped_waiter.md) | Threads were held back for a waiter that had stopped |
 | [waits_in_a_row](bugs/waits_in_a_row.md) | Waits for silent machines added up |
 | [lossy_sharer](bugs/lossy_sharer.md) | A lossy host kept healthy ranks from a shared lock |
+| [hidden_key](bugs/hidden_key.md) | The manual said that `MPI_Win_get_info` shows a key as it was given |
+| [origin_gives_up](bugs/origin_gives_up.md) | `MPIX_Win_await_origins` waited for ever for an origin that had given up |
+| [refused_queue](bugs/refused_queue.md) | Thirty deaths stalled a hot lock for over half a minute |
 
 ### Late or repeated writes
 
@@ -364,7 +367,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [told-by-file](bugs/told-by-file.md) | A dead rank's put landed after a file had told of its death |
 | [told-by-kernel](bugs/told-by-kernel.md) | A rank heard of a death before the dead rank's engine did, and lost its write |
 | [told-in-epoch](bugs/told-in-epoch.md) | A dead rank's put replaced a flushed write of a shared epoch that was still open |
-| [told-through-another-window](bugs/told-through-another-window.md) | Open, with a patch: a dead rank's put replaces a write through another window |
+| [told-through-another-window](bugs/told-through-another-window.md) | A dead rank's put replaced a write through another window |
 | [told-while-holding](bugs/told-while-holding.md) | A dead rank's put landed after an epoch whose rank heard of the death inside it |
 | [told-in-fence](bugs/told-in-fence.md) | A dead rank's put replaced a put of the same fence epoch |
 | [told-under-outer-proc](bugs/told-under-outer-proc.md) | Under an outer namespace's `/proc`, a dead rank's put followed news from the kernel |
@@ -416,6 +419,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [attached_alias](bugs/attached_alias.md) | A report missed an alias in a dynamic window |
 | [same_number](bugs/same_number.md) | Two System V segments passed for one |
 | [private_attach](bugs/private_attach.md) | Attaching private memory became 250 times slower |
+| [window_limit](bugs/window_limit.md) | Windows run out at a third of the stated limit (open) |
 
 ### Checkpoints and spares
 
@@ -450,7 +454,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [old_absence](bugs/old_absence.md) | NFS's memory of a missing name delayed a start by 30 s |
 | [readers_lock](bugs/readers_lock.md) | Any user who could read a folder could keep jobs out of it |
 | [same_key](bugs/same_key.md) | A refused command deleted the living run's claim to its folder |
-| [second_stuck_drain](bugs/second_stuck_drain.md) | A host that had joined again was not drained (open) |
+| [second_stuck_drain](bugs/second_stuck_drain.md) | A host that had joined again was not drained |
 | [small_rack](bugs/small_rack.md) | Lost copies were never made again while the other rack lacked memory |
 | [small_rack_saves_by_chance](bugs/small_rack_saves_by_chance.md) | A save lacked memory once, after a small rack had lost a host |
 | [srun_quick_exit](bugs/srun_quick_exit.md) | Under `srun`, `_exit(0)` after `MPI_Finalize` lost the last save |
@@ -469,6 +473,79 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [released_spare](bugs/released_spare.md) | A spare stays held by a dead leader while that group's survivors compute |
 | [stale_held](bugs/stale_held.md) | MPIX_Comm_replace waits for a stopped group's spare while another is free |
 | [old_sync](bugs/old_sync.md) | A sync denies a checkpoint that is whole on disk |
+| [full_disk_then_loss](bugs/full_disk_then_loss.md) | Losing the catalog's machine on a full disk ended the job |
+| [many_names](bugs/many_names.md) | Among 20,000 names, a restore after a crash did not return |
+| [restore_without_room](bugs/restore_without_room.md) | A job could not restore the folder that it had written |
+
+### Stops and moves
+
+| Entry | Subject |
+|---|---|
+| [drain_saves_one_group](bugs/drain_saves_one_group.md) | A team that moved saved only one of its groups |
+| [false_not_written](bugs/false_not_written.md) | A machine that retired during a stop named saves that were written |
+| [finished_in_grace](bugs/finished_in_grace.md) | A job that finished within the grace was killed, or run again |
+| [finished_unsaved](bugs/finished_unsaved.md) | A member that finished during a stop was neither counted nor saved |
+| [joined_host_last_save](bugs/joined_host_last_save.md) | A stop did not wait for a host that had joined |
+| [killed_before_done](bugs/killed_before_done.md) | A moving team was killed as it finished its task |
+| [missed_last_saves](bugs/missed_last_saves.md) | Three ways to miss the last save of a stop |
+| [move_drops_work](bugs/move_drops_work.md) | A move threw away all that was computed during its save |
+| [orphan_passes_timeout](bugs/orphan_passes_timeout.md) | Without mpiexec, a job passed a short time limit |
+| [phases](bugs/phases.md) | A stop waited for a name whose offers had ended long ago |
+| [rank_without_state](bugs/rank_without_state.md) | An output server took its world down before the last save |
+| [room_for_nonmover](bugs/room_for_nonmover.md) | A team that cannot move keeps the spare from one that can (open) |
+| [salloc_last_save](bugs/salloc_last_save.md) | A job saved nothing when Slurm signalled all but mpiexec |
+| [save_says_saved](bugs/save_says_saved.md) | `tidelock save` said "saved" when the saver had died |
+| [term_cuts_drain_short](bugs/term_cuts_drain_short.md) | A signalled host was killed while it passed on its copies |
+| [term_loses_write](bugs/term_loses_write.md) | Writes and saves that were confirmed during a stop were lost |
+| [term_under_filter](bugs/term_under_filter.md) | `./model | tee log` was not saved, and nothing said so |
+| [term_with_tee](bugs/term_with_tee.md) | `mpiexec | tee log` lost the last saves and the queue |
+
+### State and its output
+
+| Entry | Subject |
+|---|---|
+| [active_cache_refuses_save](bugs/active_cache_refuses_save.md) | Active page cache in a control group made saves fail |
+| [coupled_turns](bugs/coupled_turns.md) | Large groups blocked each other's turns, and never saved |
+| [flush_broke_python_thread](bugs/flush_broke_python_thread.md) | The flush before a save broke another Python thread |
+| [flush_hid_full_disk](bugs/flush_hid_full_disk.md) | The flush before a save hid a full disk |
+| [netcdf_records](bugs/netcdf_records.md) | A time limit lost every record of an open netCDF file |
+| [offer_after_save](bugs/offer_after_save.md) | An earlier offer replaced a later, confirmed save |
+| [one_name_in_turn](bugs/one_name_in_turn.md) | A team restores another's state after that one has ended (open) |
+| [output_before_a_save](bugs/output_before_a_save.md) | Lines from before a save were killed in their buffer |
+| [slow_disk_takes_room](bugs/slow_disk_takes_room.md) | A slow disk made a save fail for lack of memory |
+| [sparse_window_state](bugs/sparse_window_state.md) | A State save made all of a sparse array resident |
+| [starved_names](bugs/starved_names.md) | Some offered names were never saved |
+| [struct_state](bugs/struct_state.md) | An array of structs took eight times its size, and its restore stalled a machine |
+| [taken_from_offerer](bugs/taken_from_offerer.md) | Another team took a name whose owner had offered since its save |
+
+### Queues and mirrored windows
+
+| Entry | Subject |
+|---|---|
+| [all_drop](bugs/all_drop.md) | Ranks that dropped one name together ended the job |
+| [blind_window_sync](bugs/blind_window_sync.md) | The sync of a window did not look at the disk |
+| [failed_window_drop](bugs/failed_window_drop.md) | A drop that failed still dropped a mirrored window |
+| [finished_tasks_stay](bugs/finished_tasks_stay.md) | Finished tasks' checkpoints stayed after a full disk |
+| [image_read_once](bugs/image_read_once.md) | One failed read lost a window for the rest of the job |
+| [late_image](bugs/late_image.md) | A job that had lost its folder still put an image there |
+| [leader_takes_tasks](bugs/leader_takes_tasks.md) | A team hung if only its first rank made the Queue calls |
+| [long_queue](bugs/long_queue.md) | One team's restart stalled every team of a long queue |
+| [lost_window_status](bugs/lost_window_status.md) | A job whose window was lost unwritten exited with 0 |
+| [many_windows](bugs/many_windows.md) | Opening mirrored windows took quadratic time |
+| [member_sync](bugs/member_sync.md) | A member of an ensemble could not sync a window or a queue |
+| [missing_image](bugs/missing_image.md) | A missing image opened as zeros |
+| [names_of_tasks](bugs/names_of_tasks.md) | Only the taker, and only one spelling, tied a state to its task |
+| [new_queue_closed](bugs/new_queue_closed.md) | A new queue counted as finished by the last one's last task |
+| [open_beside_drop](bugs/open_beside_drop.md) | A window that was dropped during an open or a sync passed for lost |
+| [queue_header_trusted](bugs/queue_header_trusted.md) | A rank allocated by a number in an edited queue |
+| [queue_refuses_write](bugs/queue_refuses_write.md) | One thread's Queue calls made another's file writes fail |
+| [shared_table](bugs/shared_table.md) | Many users of a mirrored window filled the memory of its holders |
+| [stale_result](bugs/stale_result.md) | `MPIX_Queue_result` gave a dropped queue's result |
+| [survivor_of_a_join](bugs/survivor_of_a_join.md) | A mirrored call hangs at the one survivor of a crash during a join (open) |
+| [take_after_drop](bugs/take_after_drop.md) | The first take after a drop gives no task (open) |
+| [unwritten_window_unsaid](bugs/unwritten_window_unsaid.md) | A job that was cut short did not mention unwritten windows |
+| [waiting_takers](bugs/waiting_takers.md) | Reading a window made it unwritten |
+| [workers_checkpoint](bugs/workers_checkpoint.md) | A new queue restored the checkpoints of a dropped one |
 
 ### Network and membership
 
@@ -488,7 +565,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [own_datagram](bugs/own_datagram.md) | A machine answered a datagram from itself |
 | [relay_restart](bugs/relay_restart.md) | A relay's close counted as a crash |
 | [revoke_crash](bugs/revoke_crash.md) | A revocation was lost if its caller's machine crashed |
-| [bugs/three-open-failures](bugs/three-open-failures.md) | A hang after a revocation without memory, a storm of datagrams at an abort, and reordering that counts as loss |
+| [three-open-failures](bugs/three-open-failures.md) | A hang after a revocation without memory, a storm of datagrams at an abort, and reordering that counts as loss |
 | [sick_host](bugs/sick_host.md) | A host that answers heartbeats but cannot carry epochs |
 | [udp_blocked](bugs/udp_blocked.md) | A host whose UDP was blocked hung the job |
 | [udp_pairs](bugs/udp_pairs.md) | Restores hung, and pauses went unheard, where only UDP was blocked |
@@ -525,6 +602,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [sick_host_outlasts](bugs/sick_host_outlasts.md) | A host with bad paths joined again until healthy ones were expelled |
 | [long_cut_no_rejoin](bugs/long_cut_no_rejoin.md) | A host never joined again after a long cut |
 | [drained_host_returns](bugs/drained_host_returns.md) | A drained host came back undrained |
+| [crash_beside_new_lifelines](bugs/crash_beside_new_lifelines.md) | A crash passes for silence while lifelines are renewed (open) |
+| [unequal_shares](bugs/unequal_shares.md) | Two faults in sharing a link (open) |
 
 ### Messages
 
@@ -572,17 +651,18 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [free_votes](bugs/free_votes.md) | `MPI_Comm_free` voted yes in the others' agreement |
 | [resting_hearer](bugs/resting_hearer.md) | An agreement waits for a rank that has left it |
 | [last_round](bugs/last_round.md) | After a death, MPIX_Comm_replace and MPIX_Comm_spare waited for a rank that had returned |
+| [deputy_stack](bugs/deputy_stack.md) | The deputy overflowed its stack |
 
 ### Other calls
 
 | Entry | Subject |
 |---|---|
 | [callback_lock](bugs/callback_lock.md) | Callbacks ran under the library's lock |
-| [calls_still_open](bugs/calls_still_open.md) | Bugs of the calls that are still open |
+| [calls_still_open](bugs/calls_still_open.md) | Ranks grew with each revocation and each replacement |
 | [exit_handlers](bugs/exit_handlers.md) | Calls from exit handlers used freed memory |
 | [external32-partial-item](bugs/external32-partial-item.md) | external32 dropped a partial item, and padded pairs |
 | [handler_longjmp](bugs/handler_longjmp.md) | Error handlers kept the lock, and got the wrong code |
-| [small_still_open](bugs/small_still_open.md) | Small bugs that are still open |
+| [small_still_open](bugs/small_still_open.md) | Small bugs that were open |
 | [tests_of_known_issues](bugs/tests_of_known_issues.md) | Known issues that had no test |
 | [type_blowup](bugs/type_blowup.md) | A datatype took memory for each of its records |
 
@@ -619,7 +699,9 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [late_part](bugs/late_part.md) | A part of a nonblocking collective write landed on the next holder's |
 | [starved_iwrite](bugs/starved_iwrite.md) | A loop of tests never ends a nonblocking collective write, if it also uses the file |
 | [three_iwrites](bugs/three_iwrites.md) | Three nonblocking collective writes hung |
-| [threads_beside_turns](bugs/threads_beside_turns.md) | A thread's unlock can stall beside another thread's nonblocking collective write |
+| [threads_beside_turns](bugs/threads_beside_turns.md) | A thread's unlock could stall beside another thread's nonblocking collective write |
+| [expelled_file_write](bugs/expelled_file_write.md) | An expelled attempt wrote over its successor's file |
+| [mirrored_lock_all_file](bugs/mirrored_lock_all_file.md) | `MPI_Win_lock_all` on a mirrored window guarded no file |
 
 ### File locks
 
@@ -674,6 +756,8 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [check_conversion](bugs/check_conversion.md) | A conversion silenced the Fortran check |
 | [final_waits](bugs/final_waits.md) | A Fortran function that waits in a finalizer was refused |
 | [never_runs](bugs/never_runs.md) | mpifort refused calls that constants keep from running |
+| [short_step](bugs/short_step.md) | A 4-byte step overwrote its neighbour |
+| [unprotect_section](bugs/unprotect_section.md) | Removing a Fortran section's label aborted the job |
 
 ### Python
 
@@ -701,6 +785,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [python_slow_end](bugs/python_slow_end.md) | A Python buffer was still exported after its unlock |
 | [python_caught_errors](bugs/python_caught_errors.md) | Two Python exceptions failed a rank that should have gone on |
 | [python_unclosed_file](bugs/python_unclosed_file.md) | A window of a script's own class kept Python from flushing its files |
+| [python_field_names](bugs/python_field_names.md) | Python refused records with a capital O in a field's name |
 
 ### Starting a job
 
@@ -867,6 +952,10 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [wrong_target](bugs/wrong_target.md) | `tidelock` killed the wrong machine, job or rank |
 | [escapes_in_names](bugs/escapes_in_names.md) | The tool sent control characters in a program's name to the terminal |
 | [late_status](bugs/late_status.md) | The commands gave up on a host behind a full link |
+| [add_misreads_line](bugs/add_misreads_line.md) | `tidelock add` misread a line that gives one slot |
+| [metrics_escape](bugs/metrics_escape.md) | The metrics had JSON's escapes |
+| [unsaved_component](bugs/unsaved_component.md) | `Work not saved` hid a group that had not saved |
+| [unsaved_work](bugs/unsaved_work.md) | `Work not saved` left out finished tasks |
 
 ### Ensembles of unchanged models
 
@@ -946,6 +1035,9 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [stalling_host](bugs/stalling_host.md) | A host on which a rank hung failed a large member |
 | [step_of_other_group](bugs/step_of_other_group.md) | A member was done without a step that the engine could not see |
 | [unloadable](bugs/unloadable.md) | A missing shared library fails every member |
+| [damaged_queue_requeues](bugs/damaged_queue_requeues.md) | An ensemble with a damaged queue asked to be run again for ever |
+| [missed_holds](bugs/missed_holds.md) | An order to stop or resume a member was lost |
+| [reader_in_ensemble](bugs/reader_in_ensemble.md) | A job on a running ensemble's checkpoint folder voided its writes |
 
 ### The guide and the ensemble
 

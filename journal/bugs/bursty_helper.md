@@ -14,7 +14,7 @@ Found by a tester of the launcher's latest fixes (a model). [The fix for monitor
 
 ## Still open, from the same tester
 
-No fix was tried. Each case is expected to fail.
+The first has since been fixed. The second is expected to fail.
 
 | Case | What happens | Cause |
 |---|---|---|

@@ -1,6 +1,6 @@
-# Bugs of the calls that are still open
+# Ranks grew with each revocation and each replacement
 
-Found by a tester (a model). No fix was tried. The cases are expected to fail.
+Found by a tester (a model). Both are closed: `recovery/revokes` and `recovery/replace_growth` have held since `d921bc5b`. The rest tells of the time before.
 
 | Case | What a user sees | Cause, and what a fix needs |
 |---|---|---|

@@ -9,3 +9,5 @@
 **Cost.** One reading of the clock for each such call, in teams and members only. Behind a cut of 3 s or more, those calls wait.
 
 **Tests.** `clients/expelled_file_write`, and `tests/unit/assurance_test.cpp`.
+
+**Still open.** A rank that stalls between the assurance and the system call makes that one change later. `teams/stalled_write` holds it there, and is expected to fail.

@@ -11,7 +11,7 @@ A shared lock that was never granted, was refused by a report, or ended with its
 
 **Other ways.** Trusting an answer that is younger than a lease would save most round trips, but not be right for a machine that is paused together with its clock.
 
-**Still open.** `MPI_Win_lock_all` is not confirmed, so a paused holder's change can land after a later holder's. Confirming it [was tried, and was worse](file-fence-too-wide.md).
+**Open at the time.** `MPI_Win_lock_all` is not confirmed, so a paused holder's change can land after a later holder's. Confirming it [was tried, and was worse](file-fence-too-wide.md).
 Programs keep that lock for a whole run, with no thought of files. A rank that cannot reach a target cannot tell whether the target is down, or is granting the lock to another beyond a cut. So it must either refuse every write after any silence, or risk a late one.
 And only an answer from every used target, inside the file's lock, orders a write.
 

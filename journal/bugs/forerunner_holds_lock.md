@@ -11,3 +11,5 @@ Found by a tester (a model).
 **Cost.** A program's own failure in that time ends the job up to `--expel-after` later, after up to five more attempts at the default. A machine that stays frozen for longer with its locks still ends the job.
 
 **Test.** `test_a_failure_beside_an_expelled_forerunner_is_tried_again`.
+
+**Still open.** `teams/frozen_forerunner` keeps the machine frozen past `--expel-after`, and is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** A view for each open of a damaged window.
 
 **Test.** `operator/image_read_once`.
+
+**Still open.** A queue ends the job with 1 at the first failed read, so a script that looks for 75 does not submit it again. `operator/queue_read_once` is expected to fail.

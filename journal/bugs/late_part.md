@@ -11,6 +11,6 @@ If an early unlock succeeds, the other ranks' parts come after it. They may not 
 
 **Cost.** A nonblocking collective write under a shared lock on the rank's own window, or on a shared window, is no longer merged. Under other locks it never was. A tester (a model) measured 617 to 781 ms for a million interleaved doubles at each of six ranks, against 61 to 127 ms before. The fix was kept, since a merger would write the bytes after the unlock.
 
-**Still open.** If the holder's own part was written before it lost the lock, its unlock confirms nothing, and the others' parts still land. It could confirm for every request that has not ended, at a round trip for each. That was not tried.
+**Open at the time.** If the holder's own part was written before it lost the lock, its unlock confirms nothing, and the others' parts still land. It could confirm for every request that has not ended, at a round trip for each. That was not tried.
 
-**Tests.** `files/late_part` with `own` and `lost`. Both failed before the fix. With `written` it is expected to fail.
+**Tests.** `files/late_part` with `own` and `lost`. Both failed before the fix. With `written` it has held since [a simpler rule](../files-one-simpler-rule.md).

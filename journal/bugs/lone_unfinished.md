@@ -11,3 +11,5 @@ Found by a tester (a model).
 **Cost.** A program that leaves by `_exit` keeps its 0.
 
 **Test.** `mirrors/lone_unfinished`.
+
+**Still open.** `mirrors/lone_quick_exit` leaves by `_exit`, and is expected to fail. So is `ensemble/unfinished_queue`, since an ensemble goes only by its members' statuses.

@@ -25,3 +25,5 @@ A tester (a model) then lost the lines for a pipe that Python had opened after i
 **What is left.** Python's `bz2` and `lzma` have no call that writes a part of a stream. No runtime knows a C++ file stream, or the units of a static libgfortran. netCDF's and HDF5's buffers are [a bug of their own](netcdf_records.md). A rank that takes no part in the call flushes nothing.
 
 **Tests.** `lab/series_gap`, `clients/python_stop_loses_lines`, and `state/saved_output` for each language and call.
+
+**Still open.** `state/stream_at_save` has a C++ file stream, and is expected to fail.

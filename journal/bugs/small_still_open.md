@@ -1,6 +1,3 @@
-# Small bugs that are still open
+# Small bugs that were open
 
-Found by models that tested or read the code. No fix was tried. Their cases, in `tests/cases/remains`, are expected to fail.
-
-| Case | What a user sees | Cause |
-|---|---|---|
+This was a list of small bugs that models had found. It is empty, and [the manual](../../docs/known-issues.md) has all that are open.

@@ -1,6 +1,6 @@
 # A loop of tests never ends a nonblocking collective write, if it also uses the file
 
-**Open.** Found by a tester of the clients (a model), with no fault.
+**Closed** by [a simpler rule](../files-one-simpler-rule.md), and the case now holds. The rest tells of the time before. Found by a tester of the clients (a model), with no fault.
 
 **How it shows.** Under a window's lock, ranks test a write after each step of their work. In each step one also writes a header to the same open file, or reads it in atomic mode. The request was still pending after 5,000 steps. A wait ends it.
 

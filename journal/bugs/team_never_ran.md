@@ -11,3 +11,5 @@ Found by a tester (a model).
 **Cost.** A job that mixes teams with and without MPI now fails, as it does without teams. The failure is told only at the end. Members are independent of each other, and still need `set -o pipefail` or a check for this.
 
 **Tests.** `teams/team_never_ran`, and `test_an_attempt_that_never_reaches_mpi_init_fails_the_job`, in which only a later attempt lacks its program.
+
+**Still open.** Under a pipe without `pipefail`, a member passes although it never reached `MPI_Init`, and so does a job in which no rank did. Both look like programs without MPI. `ensemble/member_never_ran` is expected to fail in both forms.

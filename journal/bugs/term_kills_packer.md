@@ -14,7 +14,7 @@ A `SIGTERM` from while its ranks still ran does not count. At first it did, and 
 **Cost, and what is left.** A job ends 250 ms later if a leftover dies of a signal that only it got.
 Leftovers that die while other ranks still run are not judged, since a monitor that died long before its script is adopted then too. `signals/leftover_dies_early` shows that, and is expected to fail.
 
-**Open.** A later tester (a model) showed the other side of that rule: a step that a scheduler's `SIGTERM` cuts short while its rank still runs leaves the status at 0. The agent sees the same in both cases: its own `SIGTERM`, and later a leftover that exits with 143. `signals/term_before_rank_ends` is expected to fail.
+**Open at the time.** A later tester (a model) showed the other side of that rule: a step that a scheduler's `SIGTERM` cuts short while its rank still runs leaves the status at 0. The agent sees the same in both cases: its own `SIGTERM`, and later a leftover that exits with 143. `signals/term_before_rank_ends` is expected to fail.
 
 **Test.** Case `signals/term_kills_packer`, in three forms. The tester's case under Slurm also held, with both signals.
 

@@ -1,6 +1,6 @@
 # A hang without memory, a storm of datagrams, and a false naming
 
-A model traced these. The first is [fixed](revoke_without_heap.md), and the others are open.
+A model traced these. The first is [fixed](revoke_without_heap.md), and so, later, were [the second](abort_storm.md) and [the third](overtaken_packets.md).
 
 ## `recovery/revoke_no_mem` hangs
 
@@ -28,4 +28,4 @@ A naming needs loss in six of nine periods, and the delay covered at most three.
 
 **How to go on.** An overtaken datagram should take back its miss. The count also travels to the sender, which takes it to only grow, so both ends must change.
 
-`test_seeds_of_known_issues` replays both seeds, and is expected to fail.
+`test_seeds_of_known_issues` replayed both seeds, which now pass.

@@ -18,7 +18,7 @@ The byte that stands for bytes left out, which every later holder already looks 
 
 **Cost.** One more `fcntl` call for each rank that gets a turn. Not timed.
 
-**Still open.**
+**Open at the time,** and closed by [a simpler rule](../files-one-simpler-rule.md):
 
 - In atomic mode and on NFS no lock may be left out, since it also keeps writes whole. Beside a program's lock, the turn has the byte for left-out bytes itself. `files/unlock_behind_parked-atomic` is expected to fail.
 - Once a lock or a machine has been lost, the unlock [asks the ranks that may have lost one](../../docs/internals/file-design.md#nonblocking-collective-writes), and they answer only in an MPI call. For its engine to answer, a rank would have to show the state of all its epochs in its mailbox, at a cost to every lock. That was not tried. `files/unlock_part-resting` is expected to fail.

@@ -7,7 +7,7 @@ This covers rows, the deputy, series, late unlocks and `MPI_Alloc_mem`, as of `2
 |---|---|
 | The deputy raced with the program if a second thread called `MPI_Initialized` | Fixed in `2f4dc78e` |
 | The test of rows passed without three of the server's checks | Fixed in `488a6f38` |
-| A rank that frees the buffer of a pending long receive on its way out now dies of `SIGSEGV` | Open, and in the manual |
+| A rank that frees the buffer of a pending long receive on its way out now dies of `SIGSEGV` | Fixed in `85a5a687`, though a buffer that stays mapped is still written to |
 
 ## Rows
 

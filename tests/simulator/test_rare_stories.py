@@ -35,3 +35,8 @@ def test_no_call_waits_long_on_a_machine_that_wakes_in_a_minority(mpi):
 @KNOWN_ISSUE
 def test_no_checkpoint_call_takes_long_where_few_packets_are_lost(mpi):
     require_never(mpi, "a checkpoint call of rank", 91276, "worlds", "--saves", "--mirrors")
+
+
+@KNOWN_ISSUE
+def test_no_mirrored_call_hangs_after_all_others_crash_while_hosts_join(mpi):
+    require_never(mpi, " hangs", 5072, "joins", "--saves", "--mirrors")
