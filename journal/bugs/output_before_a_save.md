@@ -22,7 +22,7 @@ A tester (a model) then lost the lines for a pipe that Python had opened after i
 
 **Cost.** That tester timed a Fortran take and result at 112 µs, against 30 µs before, and at 1,205 µs against 59 µs with 200 open units, in one run on busy cores. Each flush lists the open files, and asks for each one's unit. The units' numbers are not remembered: a file that is opened again can keep its descriptor and change its unit, and to flush a stale number can crash.
 
-**What is left.** Python's `bz2` and `lzma` have no call that writes a part of a stream. No runtime knows a C++ file stream, or the units of a static libgfortran. netCDF's and HDF5's buffers are [a bug of their own](netcdf_records.md). A rank that takes no part in the call flushes nothing.
+**What is left.** Python's `bz2` and `lzma` have no call that writes a part of a stream. No runtime knows a C++ file stream, or the units of a static libgfortran. netCDF's and HDF5's buffers are [a bug of their own](netcdf_records.md). A rank that takes no part in the call flushes [only before a stop or a move](server_move.md).
 
 **Tests.** `lab/series_gap`, `clients/python_stop_loses_lines`, and `state/saved_output` for each language and call.
 

@@ -8,6 +8,6 @@
 
 **Cost.** One more report for each attempt of a team, from its first machine. A spared rank that never calls MPI holds the stop for its whole grace.
 
-**The first fix fell short.** A tester (a model) lost the output of a server that had protected an array, and of two servers that waited for each other in a collective with messages unread. A stop now awaits every rank that neither offers nor takes tasks, and one is idle only while it has no message to receive. `cases/lab/server_stop` shows both. A team that moves still does not await its server: `cases/lab/server_move`.
+**The first fix fell short.** A tester (a model) lost the output of a server that had protected an array, and of two servers that waited for each other in a collective with messages unread. A stop now awaits every rank that neither offers nor takes tasks, and one is idle only while it has no message to receive. `cases/lab/server_stop` shows both. [A move does the same](server_move.md).
 
 **Tests.** `cases/operator/rank_without_state`, with `teams` and `timeout`. Every crossing in `state/test_stopping_crossed.py` has a server, whose file must be whole.

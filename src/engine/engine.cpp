@@ -234,6 +234,9 @@ class Loop final : public Engine, Machine::Host {
     supervisor_.admission_refused(token, why);
   }
   protocol::health::CoreReading read_cores() override;
+  void await_idleness(Rank rank, bool is_awaited) override {
+    if (RankPort* port = ports_.find(rank)) port->await_idleness(is_awaited);
+  }
   std::int64_t step_of(Rank rank) override {
     const wire::TimeAccount* account = time_account(rank);
     return account != nullptr ? account->step.load() : 0;

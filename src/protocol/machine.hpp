@@ -64,6 +64,9 @@ class Machine : Membership::Host,
     virtual void health_changed(MachineId /*machine*/, const MachineHealth& /*health*/) {}
     virtual health::CoreReading read_cores() { return {}; }    // since the last call
     virtual std::int64_t step_of(Rank /*rank*/) { return 0; }  // the last that it has offered
+    // While it is awaited, a rank that has run out of work flushes its output, and is then idle.
+    virtual void await_idleness(Rank /*rank*/, bool /*is_awaited*/) {}
+    virtual bool is_idle(Rank /*rank*/) { return true; }
     virtual void rank_failed(const RankEnd& end) = 0;
     virtual void lock_event(const LockEvent& event) = 0;
     virtual void checkpoint_event(const CheckpointEvent& /*event*/) {}
@@ -268,6 +271,7 @@ class Machine : Membership::Host,
     LocalAttempt attempt;
     checkpoint::Muster muster;
     bool attends_muster = false;
+    std::optional<Time> saved_at;  // by the muster, after which its output is awaited
   };
 
   struct PendingEnd {

@@ -10,6 +10,7 @@ using checkpoint::MusterNote;
 using checkpoint::Tally;
 
 constexpr Time kLookEvery = 100ms;
+constexpr Time kAwaitOutput = 25s;  // as long as the default grace
 
 }  // namespace
 
@@ -37,12 +38,19 @@ void Machine::follow_muster(WorldId id, LocalWorld& world) {
                                                      : Muster::Wish::kNone;
   const bool attends = world.muster.attends(wish, running());
   if (!std::exchange(world.attends_muster, attends) && !attends) return;
+  const Tally& last = world.muster.tally();
+  const bool is_saved = attends && last.is_unsaved == 0 && last.has_stopped != 0;
+  world.saved_at = is_saved ? world.saved_at.value_or(running()) : std::optional<Time>();
+  const bool awaits_output = running() - world.saved_at.value_or(running()) < kAwaitOutput;
   Tally own;
   for (const LocalRank& each : world.ranks) {
     own.is_finishing |= each.finalized;
     if (each.ended) continue;
     attends ? pacer.ask_to_save(each.rank) : pacer.let_stay(each.rank);
-    if (!each.finalized) own.merge(pacer.tally(each.rank));
+    host_.await_idleness(each.rank, is_saved);
+    if (each.finalized) continue;
+    own.merge(pacer.tally(each.rank));
+    own.is_busy |= awaits_output && each.attached && !host_.is_idle(each.rank);
   }
   const WorldEntry& entry = directory_.world(id);
   std::set<MachineId> all;

@@ -165,7 +165,9 @@ struct Mailbox {
   std::atomic<bool> is_spared;               // its world saves, so its handler lets SIGTERM pass
   std::atomic<bool> has_ignored_sigterm;
   std::atomic<bool> is_deaf_to_sigterm;  // it has finalized, and has no handler of its own
-  std::atomic<bool> is_idle;  // since the page was sealed, it has run out of work and flushed
+  std::atomic<bool> is_awaited;  // its world has made its last saves, and is about to be killed
+  std::atomic<bool>
+      is_idle;  // since that, or since the page was sealed, it has run out of work and flushed
 
   static std::uint64_t watch_bit(ContextId window) { return std::uint64_t{1} << window % 64; }
   // Call after completing writes to the rank's part of the window, and a fence.

@@ -31,6 +31,7 @@ class RankPort final : public protocol::Outbox {
   void note_spared(bool is_spared) { mailbox_->is_spared = is_spared; }
   bool has_ignored_sigterm() const { return mailbox_->has_ignored_sigterm; }
   bool is_deaf_to_sigterm() const { return mailbox_->is_deaf_to_sigterm; }
+  void await_idleness(bool is_awaited) { mailbox_->is_awaited = is_awaited; }
   bool is_idle() const { return mailbox_->is_idle; }
   // Has the rank killed. What it has written still counts.
   void denounce() { corrupted_ = true; }

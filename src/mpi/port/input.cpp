@@ -50,7 +50,8 @@ std::array<int, 256> done_errors;  // one for each thread that may be waiting
 
 // The job's last stage waits for this, in a rank that may be writing what the others have saved.
 void note_idle() {
-  if (!channel.page->is_sealed || channel.mailbox->is_idle || deputy::is_this_thread) return;
+  if (!channel.page->is_sealed && !channel.mailbox->is_awaited) return;
+  if (channel.mailbox->is_idle || deputy::is_this_thread) return;
   flush_output();
   if (!listeners.has_unreceived()) channel.mailbox->is_idle = is_idle_until_input = true;
 }
