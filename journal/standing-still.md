@@ -32,6 +32,8 @@ A commit frees the old copies. So this is done only if the old save is on disk. 
 
 What this gives up: a machine that is lost between the commit and the sync takes the last save with it. The job names it, and the folder has the one before.
 
+With both changes, from `SIGTERM` to the exit took 2.0, 2.1 and 2.9 s, against 6.1, 10.0 and 11.1 s with 0.6.0. That was sixteen ranks of 64 MiB of random numbers, on four stand-in machines that shared four cores of a busy host, in alternate runs. The two were not timed apart, nor at full size.
+
 ## Steps that become slow
 
 Meetings are agreed by count, so after a million quick steps the next could be hours away. [The first design](state.md#which-offers-meet) rejected asking for an earlier one, because a rank that waits in an offer can hold a neighbour that has yet to reach its own.
