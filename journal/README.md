@@ -499,6 +499,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [term_loses_write](bugs/term_loses_write.md) | Writes and saves that were confirmed during a stop were lost |
 | [term_under_filter](bugs/term_under_filter.md) | `./model | tee log` was not saved, and nothing said so |
 | [term_with_tee](bugs/term_with_tee.md) | `mpiexec | tee log` lost the last saves and the queue |
+| [server_move](bugs/server_move.md) | A move lost all that an output server had buffered |
 
 ### State and its output
 
@@ -1038,6 +1039,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [damaged_queue_requeues](bugs/damaged_queue_requeues.md) | An ensemble with a damaged queue asked to be run again for ever |
 | [missed_holds](bugs/missed_holds.md) | An order to stop or resume a member was lost |
 | [reader_in_ensemble](bugs/reader_in_ensemble.md) | A job on a running ensemble's checkpoint folder voided its writes |
+| [backup_over_run](bugs/backup_over_run.md) | A backup that is copied over an ensemble's folder leaves cut results done (open) |
 
 ### The guide and the ensemble
 

@@ -8,6 +8,6 @@ Found by a tester (a model), who tried to break the fix for [buffered output](ou
 
 **Fix.** Once a world has saved, each rank that runs out of work flushes and says so, as in a stop. The muster waits for all of them, for up to 25 s, since a move has no grace that would end the wait. That adds two of its notes to each move.
 
-**What is left.** A crash still takes the server's buffers with it.
+**What is left.** A crash still takes the server's buffers with it. `state/server_at_restart` is expected to fail.
 
 **Tests.** `lab/server_move`, `lab/server_member`.
