@@ -360,6 +360,7 @@ Verdict Loop::run() {
     machine_.settle();
     if (ranks_started_ && !unstarted_.empty()) start_later_ranks();
   }
+  supervisor_.tick();  // a whole stop may have passed since the last
   crew_.stop();
   return *verdict_;
 }

@@ -55,6 +55,7 @@ class Launcher {
   int run() {
     while (!is_over()) turn();
     account_for_output();
+    if (result_.foretold()) result_.foretell(verdict_of_warning());
     const Json result = result_.get();
     transcript_.show_outcome(result);
     while (interrupted_by_ == 0 && count([](auto& one) { return one.awaits_release; }) > 0 &&
@@ -419,11 +420,17 @@ class Launcher {
     result_.foretell(verdict);
   }
 
-  // The shutdown of a host sends SIGTERM too, so with --self it ends only that host's share.
-  void end_warning() {
+  // The job or its grace may end before the engines have called it a stop.
+  Json verdict_of_warning() const {
     Json verdict = *result_.foretold();
     if (saving_time_.has_savers && !plan_.self && verdict.at("status") != kTimeLimitStatus)
-      verdict["status"] = protocol::kUnfinishedStatus;  // the engines have had no time to say so
+      verdict["status"] = protocol::kUnfinishedStatus;
+    return verdict;
+  }
+
+  // The shutdown of a host sends SIGTERM too, so with --self it ends only that host's share.
+  void end_warning() {
+    const Json verdict = verdict_of_warning();
     if (!plan_.self || verdict.at("status") == kTimeLimitStatus) return end_job(verdict);
     result_.impose(verdict.at("status"), verdict.at("reason"));
   }

@@ -349,13 +349,11 @@ bool RankProcesses::have_all_ended() const {
   return std::ranges::all_of(processes_, [](const auto& entry) { return entry.second.ended; });
 }
 
-// A signal that has struck a spared rank has struck its script too. A stop waits for no background
-// step of an attempt.
+// Nothing vouches for the steps of a script, nor for the children of a program that had the signal.
+// This process has it too if a scheduler signals the whole host.
 bool RankProcesses::may_be_cut_short(const Process& process) const {
-  const bool has_script = process.inner != 0;
-  const bool has_ignored = engine_->has_ignored_sigterm(process.rank);
-  return !engine_->is_deaf_to_sigterm(process.rank) || (process.dismissed && !has_ignored) ||
-         (has_script && (has_attempts_ || has_ignored));
+  return process.inner != 0 || process.dismissed || !engine_->is_deaf_to_sigterm(process.rank) ||
+         engine_->has_ignored_sigterm(process.rank) || is_pending(SIGTERM);
 }
 
 void RankProcesses::set_ended(Process& process, int wait_status) {

@@ -127,10 +127,9 @@ void TeamAttempts::judge(WorldId world) {
   signals_->take_all();
   if (had_sigterm_ && !attempt.is_struck) note_signal(world);
   attempt.awaits_judgement = false;
-  // A team that is spared SIGTERM may still be done, but nothing vouches for a step that had it.
+  // A team that is spared SIGTERM may still be done, but not if the host's processes have had it.
   const bool lacks_proof =
-      !attempt.is_killed && (attempt.dismiss_at || had_sigterm_) &&
-      (!attempt.is_output_safe || (had_sigterm_ && attempt.remains.strays.any_has_ended()));
+      !attempt.is_killed && (had_sigterm_ || (attempt.dismiss_at && !attempt.is_output_safe));
   engine_->step_ended(world, lacks_proof ? protocol::Verdict{.status = 1}
                                          : attempt.remains.verdict(machine_name(self_)));
 }

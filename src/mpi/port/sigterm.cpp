@@ -24,7 +24,7 @@ pid_t rank_process = 0;
 std::array<char, 64> output_file{};
 std::atomic<bool> is_saver = false;
 std::atomic<bool> stays = false;
-bool has_own_handler = false;  // or had one, at some State or Queue call
+bool has_heeded_sigterm = false;  // at some State or Queue call
 
 bool is_installed(int signal, Handler handler) {
   struct sigaction action {};
@@ -123,6 +123,13 @@ void on_sigpipe(int signal, siginfo_t* /*info*/, void* /*context*/) {
   errno = error;
 }
 
+// By a handler of its own, or by sigwait or signalfd.
+bool may_heed_sigterm() {
+  sigset_t blocked;
+  pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  return !is_installed(SIGTERM, on_sigterm) || sigismember(&blocked, SIGTERM) != 0;
+}
+
 }  // namespace
 
 void guard_against_sigterm() {
@@ -139,16 +146,13 @@ void note_saver() {
   stays = true;
   // The program may have had a handler of its own for a while.
   if (!is_saver.exchange(true)) guard_against_sigterm();
-  has_own_handler |= !is_installed(SIGTERM, on_sigterm);
+  has_heeded_sigterm |= may_heed_sigterm();
 }
 
 void note_worker() { channel.mailbox->is_idle = true; }
 
 void vouch_for_end() {
-  sigset_t blocked;
-  pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
-  channel.mailbox->is_deaf_to_sigterm =
-      is_installed(SIGTERM, on_sigterm) && sigismember(&blocked, SIGTERM) == 0 && !has_own_handler;
+  channel.mailbox->is_deaf_to_sigterm = !has_heeded_sigterm && !may_heed_sigterm();
 }
 
 void stay_after_sigterm() {

@@ -1,11 +1,11 @@
-// Puts the step into the name of its restart, as models do with files: it saves the new one, and only then drops the old.
-// With `sync`, it also waits for the disk before the drop.
-#include <mpi.h>
+// Puts the step into the name of its restart, as models do with files: it saves the new one, and
+// only then drops the old. With `sync`, it also waits for the disk before the drop.
 #include <mpi-ext.h>
+#include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
-int main(int argc, char **argv) {
+int main(int argc, char** argv) {
   static double eta[100000];
   int rank;
   char name[2][32];

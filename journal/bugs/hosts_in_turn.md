@@ -1,0 +1,11 @@
+# Hosts that got SIGTERM in turn disagreed on the status
+
+**Found by** a tester (a model). Three hosts with `--self` got the signal 1 s apart. Their teams saved and left, until all waited for slots. Some hosts then exited with 75 and others with 143, although all saves were on disk.
+
+**Cause.** With no rank left, the job ends as soon as the stop is decided. An engine tells its agent of a stop at its next tick, up to 20 ms later, and could end first. That host's `mpiexec` then knew only of its own signal.
+
+**Fix.** An engine gives its supervisor one more tick before it ends.
+
+**Cost.** None.
+
+**Test.** `cases/lab/hosts_in_turn`. It is a race, which showed in most runs.
