@@ -84,7 +84,7 @@ void bypass_dead_filters(int wait_ms) {
   for (const pollfd& stream : streams) {
     if ((stream.revents & POLLERR) == 0) continue;
     if (other == streams.end() && !file) {
-      file = Fd(open(output_file.data(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+      file = Fd(open(output_file.data(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
       if (!file) file = Fd(open("/dev/null", O_WRONLY | O_CLOEXEC));
     }
     dup2(file ? file.get() : other->fd, stream.fd);
