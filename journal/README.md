@@ -541,6 +541,9 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [queue_header_trusted](bugs/queue_header_trusted.md) | A rank allocated by a number in an edited queue |
 | [queue_refuses_write](bugs/queue_refuses_write.md) | One thread's Queue calls made another's file writes fail |
 | [shared_table](bugs/shared_table.md) | Many users of a mirrored window filled the memory of its holders |
+| [unlock_behind_readers](bugs/unlock_behind_readers.md) | The bound on a mirrored window's memory slowed its users in a job of many machines |
+| [other_sizes](bugs/other_sizes.md) | A dropped queue still refused other sizes |
+| [drop_on_full_disk](bugs/drop_on_full_disk.md) | On a full disk, a mirrored window cannot be dropped to make room |
 | [stale_result](bugs/stale_result.md) | `MPIX_Queue_result` gave a dropped queue's result |
 | [survivor_of_a_join](bugs/survivor_of_a_join.md) | A mirrored call hangs at the one survivor of a crash during a join (open) |
 | [take_after_drop](bugs/take_after_drop.md) | The first take after a drop gives no task (open) |

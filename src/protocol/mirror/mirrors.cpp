@@ -85,6 +85,9 @@ void Mirrors::receive(MachineId from, const wire::Record& note) {
     if (window.sender) window.sender->receive(note.body);
   } else if (kind == Note::kRequests) {
     if (window.copy && window.copy->sequencer) window.copy->sequencer->receive(from, note.body);
+  } else if (kind == Note::kDemand) {
+    if (window.copy && window.copy->sequencer)
+      window.copy->sequencer->receive(from, note.as<Demand>().value_or(Demand{}));
   } else if (kind == Note::kDismissal) {
     if (!window.is_held_by(self_)) drop_copy(window);
   } else {

@@ -28,6 +28,7 @@ enum class Note : std::uint32_t {
   kAnswers,
   kPing,  // these two are about no thing, and count in any reign
   kPong,
+  kDemand,
 };
 
 // No record of a rank's is longer, so that a batch can hold any.
@@ -37,6 +38,12 @@ inline constexpr std::size_t kLongestTail = wire::record_bytes(kLongestBody);
 // A sender counts what it has under way in steps of this, and is told at once of each that is
 // taken.
 inline constexpr std::size_t kLoadStep = 128 * 1024;
+
+// The load that each of so many machines may have under way for one window.
+constexpr std::uint32_t share_among(std::size_t machines) {
+  constexpr std::size_t kForAll = 8 << 20;
+  return static_cast<std::uint32_t>(std::clamp(kForAll / machines, 2 * kLoadStep, kForAll / 2));
+}
 
 // From the host, followed by the entries of one batch.
 struct Append {
@@ -102,6 +109,13 @@ struct Requests {
   Time echo = kLongAgo;  // the latest stamp
 };
 
+// To a window's host, when the sender begins or ceases to need more than an equal share.
+struct Demand {
+  static constexpr Note kNote = Note::kDemand;
+  Reign reign = 0;
+  std::uint64_t is_busy = 0;
+};
+
 // From a window's host, followed by records for the receiver's ranks. All that they rest on is
 // committed.
 struct Answers {
@@ -110,7 +124,8 @@ struct Answers {
   Position position = 0;
   Position taken = 0;  // of the requests
   Time stamp{};
-  std::uint64_t wants_echo = 0;
+  std::uint32_t wants_echo = 0;
+  std::uint32_t share = 0;  // if the receiver is busy
 };
 
 class Post {

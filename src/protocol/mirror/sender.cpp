@@ -12,11 +12,6 @@ using wire::Kind;
 // Fewer answers than this may stay with the holders until the next request.
 constexpr Position kWorthANote = 4096;
 
-std::uint64_t share_among(std::size_t machines) {
-  constexpr std::uint64_t kForAll = 8 << 20;
-  return std::clamp<std::uint64_t>(kForAll / machines, 2 * kLoadStep, 4 << 20);
-}
-
 std::uint64_t fetched_by(const wire::Record& record) {
   const auto header =
       record.header.kind == Kind::kOperation ? record.as<wire::Operation>() : std::nullopt;
@@ -34,6 +29,7 @@ void Sender::follow(MachineId windows_host, Reign reign) {
   to_ = windows_host;
   sent_ = requests_.begin();
   stamp_ = kLongAgo;
+  is_busy_ = false;
 }
 
 // Three machines act on each record, so it is checked here, once.
@@ -96,6 +92,7 @@ void Sender::receive(Bytes body) {
   for (; !under_way_.empty() && under_way_.front().end <= answers->taken; under_way_.pop_front())
     load_ -= under_way_.front().load;
   stamp_ = answers->stamp;
+  busy_share_ = answers->share;
   owes_note_ |= answers->wants_echo != 0;
   const Position end = answers->position + body.size();
   if (answers->position > heard_ || end <= heard_) return;
@@ -108,11 +105,15 @@ void Sender::receive(Bytes body) {
 
 void Sender::flush(std::size_t machines) {
   sent_ = std::max(sent_, requests_.begin());
-  for (; !waiting_.empty() && load_ < share_among(machines); waiting_.pop_front()) {
+  const std::size_t equal_share = share_among(machines);
+  if (!is_busy_) busy_share_ = 0;
+  for (; !waiting_.empty() && load_ < std::max(equal_share, busy_share_); waiting_.pop_front()) {
     requests_.append(waiting_.front().records.view());
     under_way_.push_back({requests_.end(), waiting_.front().load});
     load_ += waiting_.front().load;
   }
+  if (const bool is_busy = load_ >= equal_share; std::exchange(is_busy_, is_busy) != is_busy)
+    post_.send(to_, id_, Demand{reign_, is_busy});
   while (std::exchange(owes_note_, false) || sent_ < requests_.end()) {
     const Requests note{reign_, sent_, told_heard_ = heard_, stamp_};
     post_.send(to_, id_, note, requests_.take_note(sent_, requests_.end()));

@@ -4,6 +4,8 @@
 //
 // Every holder keeps a request until it is committed, and the answer until it is heard. So a
 // machine has only its share of those bytes under way, and the rest of its requests wait here.
+// It starts with an equal share among the job's machines. While it needs more it is *busy*, and the
+// host gives it a share among the busy ones.
 #pragma once
 
 #include <list>
@@ -58,6 +60,8 @@ class Sender {
   Stream requests_;  // that are under way
   std::list<UnderWay> under_way_;
   std::size_t load_ = 0;  // of those
+  bool is_busy_ = false;
+  std::size_t busy_share_ = 0;
   Position sent_ = 0;
   Position heard_ = 0;
   Position told_heard_ = 0;

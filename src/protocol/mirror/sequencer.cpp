@@ -69,6 +69,16 @@ void Sequencer::receive(MachineId from, Bytes body) {
     if (record.header.kind == wire::Kind::kLock) fence(record.header.source, from);
   }
   append({.what = What::kRequests, .machine = from, .requests = *requests}, body);
+  if (busy_.contains(from)) awaited_batch_ = last_;
+}
+
+// Its share may be used up by reads that wait for the lock, with the holder's unlock behind them.
+void Sequencer::receive(MachineId from, const Demand& demand) {
+  busy_.erase(from);
+  if (demand.is_busy == 0 || is_final(around_.machines.state(from))) return;
+  busy_.insert(from);
+  due_.insert(from);
+  awaited_batch_ = last_;
 }
 
 void Sequencer::fence(Rank rank, MachineId machine) {
@@ -100,6 +110,7 @@ void Sequencer::follow_machines() {
   }
   if (!losses.empty()) follow_failures();
   for (const Entry& loss : losses) append(loss);
+  std::erase_if(busy_, [&](MachineId each) { return is_final(around_.machines.state(each)); });
   std::erase_if(outlets_,
                 [&](const auto& each) { return !state_.sessions().contains(each.first); });
 }
@@ -139,8 +150,9 @@ void Sequencer::flush() {
     Outlet& outlet = outlets_[mark.machine];
     outlet.answers = mark.answers;
     outlet.taken = mark.taken;
-    const bool is_due =
-        outlet.answers > outlet.answers_sent || outlet.taken - outlet.taken_sent >= kLoadStep;
+    const bool is_due = outlet.answers > outlet.answers_sent ||
+                        outlet.taken - outlet.taken_sent >= kLoadStep ||
+                        busy_.contains(mark.machine);
     (is_due ? due_ : owed_).insert(mark.machine);
   }
   for (const MachineId machine : std::exchange(due_, {})) send(machine);
@@ -155,9 +167,14 @@ void Sequencer::send(MachineId to) {
   sent = std::max(sent, stream.begin());
   const Position end = std::max(sent, outlet.answers);
   if (outlet.wants_echo) outlet.asked_at = state_.time();
+  const std::uint32_t share = busy_.contains(to) ? share_among(busy_.size()) : 0;
   while (sent < end || outlet.taken_sent < outlet.taken || outlet.wants_echo) {
-    const Answers note{reign_, sent, outlet.taken_sent = outlet.taken, state_.time(),
-                       std::exchange(outlet.wants_echo, false)};
+    const Answers note{reign_,
+                       sent,
+                       outlet.taken_sent = outlet.taken,
+                       state_.time(),
+                       std::exchange(outlet.wants_echo, false),
+                       share};
     around_.post.send(to, id_, note, stream.take_note(sent, end));
   }
 }

@@ -28,6 +28,7 @@ class Sequencer final : WindowState::Listener {
   Sequencer& operator=(const Sequencer&) = delete;
 
   void receive(MachineId from, Bytes body);
+  void receive(MachineId from, const Demand& demand);
   void follow_machines();
   void tick();
   // A tick would do nothing, unless a rank has failed.
@@ -105,6 +106,7 @@ class Sequencer final : WindowState::Listener {
   bool has_answers_ = false;
   std::set<MachineId> due_;
   std::set<MachineId> owed_;  // only word of what was taken, which can wait for a tick
+  std::set<MachineId> busy_;  // whose further requests wait for that word
 
   std::vector<std::pair<MachineId, std::vector<std::byte>>> early_;  // requests, before the image
   bool is_unreadable_ = false;

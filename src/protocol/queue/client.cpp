@@ -28,8 +28,9 @@ Operation swap_if(std::int64_t offset, Stamp expected, Stamp stamp, Stamp& seen)
 }  // namespace
 
 std::optional<Task> Client::take(const Taker& taker, Past past, const Layout& layout) {
-  if (header_.job != self_.job) header_ = open(host_, layout, self_.job, self_.seats);
-  check_layout(header_, layout, self_.job);
+  // Only a fresh header can refuse other sizes, since the queue may have been dropped.
+  if (header_.job != self_.job || Layout::of(header_) != layout)
+    header_ = open(host_, layout, self_.job, self_.seats);
   if (past == Past::kHadLast) {
     // A team keeps its seats, by which its next attempt would get the last task again.
     complete(host_, {self_.has_teams
