@@ -47,11 +47,17 @@ def test_unless_those_three_are_the_holders_of_a_list(mpi):
     assert figure(output, "losses of power waited out") > 0
 
 
+@pytest.mark.unsanitized
 def test_no_machine_is_given_up_with_a_last_copy_or_as_it_returns(mpi):
     output = simulate(mpi, "team-last-copies", "--mirrors", "--seeds", 120)
     assert figure(output, "live machines expelled") > 20
     assert figure(output, "lists of live machines that were set aside") > 20
     assert figure(output, "new seats heard of") > 100
+
+
+def test_nor_in_a_few_stories_under_the_sanitizers(mpi):
+    output = simulate(mpi, "team-last-copies", "--mirrors", "--seeds", 12)
+    assert figure(output, "new seats heard of") > 0
 
 
 def test_a_late_machine_holds_up_no_call_elsewhere_for_over_10_s(mpi):
