@@ -112,8 +112,12 @@ void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
     require(has_had_trouble_for(job.has_teams() ? timing::kEarlyExpelAfter : job.expel_after),
             "m{} expelled m{} too soon", observer, subject);
     const Fault& first = simulation_.plan.faults.at(0);
-    const auto strikes_it = [&](const Fault& each) { return each.machines[subject]; };
-    require(!first.is_sickness() || std::ranges::any_of(simulation_.plan.faults, strikes_it),
+    const auto strikes_it = [&](const Fault& each) {
+      return each.machines[subject] && each.at <= simulation_.scheduler.now() &&
+             !each.hits_ranks() && !each.is_mild();
+    };
+    require(!first.is_sickness() || first.machines[subject] ||
+                std::ranges::any_of(simulation_.plan.faults, strikes_it),
             "m{} was expelled in place of the sick machine", subject);
     const auto stops_same_machine = [&](const Fault& each) {
       return each.kind == Kind::kPause && each.machines == first.machines;

@@ -113,7 +113,9 @@ void TeamChecker::check_cause(std::uint32_t team, const TeamStory& story, Attemp
     const auto& [id, earlier] = each;
     const Time limit = simulation_.plan.job.expel_after + timing::kBound;
     return id.member == team && story.started_at - earlier.ended_at < limit &&
-           std::ranges::any_of(earlier.places, is_lost);
+           std::ranges::any_of(earlier.places, [this](Place place) {
+             return simulation_.membership.expelled()[place.machine];
+           });
   };
   require(cause != AttemptCause::kMachine || std::ranges::any_of(story.places, is_lost) ||
               (fated != AttemptCause::kNone && std::ranges::any_of(stories_, may_have_held_it_up)),

@@ -44,7 +44,8 @@ def test_two_crashes_in_a_silence_leave_no_repair_waiting_for_its_lists(mpi, fir
 def test_unless_those_three_are_the_holders_of_a_list(mpi):
     """Story 8 strikes machines 1, 6 and 8, which keep the list of the name 3."""
     output = simulate(mpi, *TWO_CRASHES, "--story", 8, "--seeds", 8)
-    assert figure(output, "losses of power waited out") > 0
+    # In the other schedules, that list has yet to be made.
+    assert figure(output, "losses of power waited out") > 4
 
 
 @pytest.mark.unsanitized
