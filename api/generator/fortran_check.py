@@ -46,7 +46,8 @@ def must_be_narrow(parameter: Parameter, procedure: Procedure) -> bool:
 
 def must_be_wide(parameter: Parameter, procedure: Procedure) -> bool:
     """MPI only hands an extra state back, so programs that have none pass a plain 0."""
-    if parameter.is_buffer or is_callback(parameter.kind) or parameter.name == "extra_state":
+    is_choice = parameter.is_buffer or parameter.kind == "detached"
+    if is_choice or is_callback(parameter.kind) or parameter.name == "extra_state":
         return False
     return type_of(parameter.kind, procedure).startswith("integer(kind=")
 
