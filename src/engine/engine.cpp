@@ -202,6 +202,7 @@ class Loop final : public Engine, Machine::Host {
     return allocate_for_copies(bytes);
   }
   bool has_room_for(std::size_t bytes) override { return has_room_for_copies(bytes); }
+  bool machine_has_room_for(std::size_t bytes) override { return has_room_beside_others(bytes); }
   protocol::checkpoint::Disk* disk() override { return disk_; }
   protocol::AttemptHost* attempts() override { return attempts_; }
   void rank_attached(Rank rank, std::int64_t pid) override;

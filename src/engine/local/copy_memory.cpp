@@ -97,9 +97,13 @@ bool has_room_for(std::int64_t bytes) {
   return (!available || bytes <= *available * 1024) && std::ranges::all_of(groups, fits);
 }
 
+bool has_room_beside_others(std::size_t bytes) {
+  return has_room_for(static_cast<std::int64_t>(bytes) + kLeftToOthers);
+}
+
 bool has_room_for_copies(std::size_t bytes) {
   const std::size_t needed = bytes + kLeftToOthers;
-  return has_room_for(static_cast<std::int64_t>(needed)) && has_addresses_to_spare(needed) &&
+  return has_room_beside_others(bytes) && has_addresses_to_spare(needed) &&
          has_data_to_spare(needed);
 }
 

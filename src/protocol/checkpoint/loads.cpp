@@ -67,16 +67,12 @@ std::optional<StoreId> Registrar::loader_of(std::uint32_t segment,
 
 // A modest load claims all that its segment could take, and leaves room for the ranks to fill their
 // arrays. Once every machine has refused that, loads just try. They then go one at a time on each
-// machine, or they would fail together, and last to those whose ranks may yet need the memory.
+// machine, or they would fail together.
 void Registrar::continue_load() {
   if (!unreadable_.empty()) return look_up();
   start_round(Phase::kLoading);
   std::set<MachineId> closed = full_;
   closed.merge(shunned_by_load());
-  std::set<MachineId> closed_at_first = closed;
-  for (const auto& [i, member] : calls_.at(serving_).members) {
-    if (!is_modest_) closed_at_first.insert(member.store.machine);
-  }
   std::set<MachineId> busy;
   bool is_whole = true;
   for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
@@ -84,8 +80,7 @@ void Registrar::continue_load() {
     if (copy.survives(post_)) continue;
     is_whole = false;
     copy = {};
-    auto store = loader_of(i, closed_at_first);
-    if (!store) store = loader_of(i, closed);
+    const auto store = loader_of(i, closed);
     if (!store && !std::exchange(is_modest_, false)) return lack_memory();
     if (!store) return full_.clear();
     if (!is_modest_ && !busy.insert(store->machine).second) continue;

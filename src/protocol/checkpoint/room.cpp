@@ -45,9 +45,13 @@ std::shared_ptr<Claim> Room::claim(const wire::CheckpointName& name, std::int64_
                                    const Heed& heed) {
   const std::lock_guard lock(mutex_);
   if (heed.rank > 0) offered_ = {heed.segment, heed.rank};
+  const std::int64_t own = promised_ + bytes;
+  const std::int64_t kept = kept_for(heed);
   const bool fits =
-      bytes == 0 || has_room_(promised_ + bytes +
-                              std::max(kept_for(heed), heed.restores ? restoring_.load() : 0));
+      bytes == 0 ||
+      (heed.restores
+           ? has_room_(own) && has_room_with_ranks(own + std::max(kept, restoring_.load()))
+           : has_room_(own + kept));
   return fits ? std::make_shared<Claim>(*this, name, bytes) : nullptr;
 }
 

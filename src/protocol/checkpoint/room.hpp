@@ -68,6 +68,8 @@ class Room {
   // Whether a draft of another name has memory, which it will give back.
   bool has_rival(const wire::CheckpointName& name);
 
+  // For bytes that are partly the ranks'. Limits on the engine's own process do not count those.
+  HasRoom has_room_with_ranks = [this](std::int64_t bytes) { return has_room_(bytes); };
   std::int64_t slots = 0;
   // Those in which no rank has yet shown that it has filled its state.
   std::atomic<std::int64_t> idle_slots = 0;

@@ -124,6 +124,7 @@ CheckpointStores::CheckpointStores(DataPath& data, Host& host, Control& control)
       machines_(context_.directory.machines()),
       by_slot_(checkpoint::stores_on(context_.directory.machine(context_.self))) {
   room_->idle_slots = room_->slots = context_.directory.machine(context_.self).planned_slots();
+  room_->has_room_with_ranks = std::bind_front(&Host::machine_has_room_for, &host);
   const auto take = [this](Turn& turn, const data::SharedLink& link, const wire::Record& record) {
     if (record.header.destination >= by_slot_.size()) return;
     bytes_moved_.fetch_add(record.body.size(), std::memory_order_relaxed);

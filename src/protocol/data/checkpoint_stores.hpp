@@ -31,6 +31,8 @@ class CheckpointStores {
     // For the copies of checkpoints. Null if memory is short.
     virtual checkpoint::Block allocate(std::size_t /*bytes*/) { return nullptr; }
     virtual bool has_room_for(std::size_t /*bytes*/) { return true; }
+    // The same for bytes that its ranks may take too.
+    virtual bool machine_has_room_for(std::size_t bytes) { return has_room_for(bytes); }
     // Null if the job has no checkpoint folder.
     virtual checkpoint::Disk* disk() { return nullptr; }
 
