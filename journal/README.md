@@ -476,6 +476,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [full_disk_then_loss](bugs/full_disk_then_loss.md) | Losing the catalog's machine on a full disk ended the job |
 | [many_names](bugs/many_names.md) | Among 20,000 names, a restore after a crash did not return |
 | [restore_without_room](bugs/restore_without_room.md) | A job could not restore the folder that it had written |
+| [load_misplaced](bugs/load_misplaced.md) | Loads went to other machines although their own had room |
 
 ### Stops and moves
 
@@ -500,6 +501,10 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [term_under_filter](bugs/term_under_filter.md) | `./model | tee log` was not saved, and nothing said so |
 | [term_with_tee](bugs/term_with_tee.md) | `mpiexec | tee log` lost the last saves and the queue |
 | [server_move](bugs/server_move.md) | A move lost all that an output server had buffered |
+| [bypass_file_open_to_all](bugs/bypass_file_open_to_all.md) | Other users could read a rank's output after its filter had died |
+| [hosts_in_turn](bugs/hosts_in_turn.md) | Hosts that got SIGTERM in turn disagreed on the status |
+| [late_signal_status](bugs/late_signal_status.md) | 143 in place of 75 when a job ended as soon as it was signalled |
+| [script_cut_short](bugs/script_cut_short.md) | Status 0 for a job whose last step SIGTERM had killed |
 
 ### State and its output
 
@@ -762,6 +767,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [never_runs](bugs/never_runs.md) | mpifort refused calls that constants keep from running |
 | [short_step](bugs/short_step.md) | A 4-byte step overwrote its neighbour |
 | [unprotect_section](bugs/unprotect_section.md) | Removing a Fortran section's label aborted the job |
+| [detach_refused](bugs/detach_refused.md) | The check for short integers refused `MPI_BUFFER_DETACH` |
 
 ### Python
 
