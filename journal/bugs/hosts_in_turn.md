@@ -6,6 +6,8 @@
 
 **Fix.** An engine gives its supervisor one more tick before it ends.
 
+**That fell short.** On busy cores, all three hosts still gave 143 in 6 of 21 runs. The last host's signal closes the last slots, which ends the job, and the stop was decided only at the next tick. A machine now tells of its signal before it closes its slots, and decides as soon as it knows of all.
+
 **Cost.** None.
 
 **Test.** `cases/lab/hosts_in_turn`. It is a race, which showed in most runs.

@@ -33,6 +33,7 @@ void TeamAttempts::start(engine::Engine& engine) {
   errands_.watch(engine.poller(), [this] { errands_.run(); });
   signals_.emplace(engine.poller(), std::initializer_list<int>{SIGTERM}, [this](int) {
     had_sigterm_ = true;
+    if (!is_stopped_) engine_->note_sigterm();
     expect_close();
     handlers_.terminated();
   });

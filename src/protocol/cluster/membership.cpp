@@ -616,7 +616,11 @@ void Membership::note_told_aside(std::uint32_t seat_changes, Time /*now*/) {
   parts_->gossip.note_told_aside(seat_changes);
 }
 
-void Membership::note_sigterm(Time now) { parts_->stop.note_signal(now); }
+// The others must hear of it before they hear that the slots are closed, which may end the job.
+void Membership::note_sigterm(Time now) {
+  parts_->stop.note_signal(now);
+  if (is_running()) parts_->stop.tick(parts_->host.has_folder(), now);
+}
 
 void Membership::order_stop(StopCause cause, Time /*now*/) { parts_->stop.order(cause); }
 

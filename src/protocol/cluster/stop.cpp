@@ -39,17 +39,25 @@ void Stop::receive(const StopProgress& other) {
   progress_.saved |= sized(other.saved, machines);
   progress_.sealed |= sized(other.sealed, machines);
   progress_.written |= sized(other.written, machines);
+  decide();  // the next news may end the job
 }
 
 // A minority's hosts may all have been signalled while the job goes on without them.
+bool Stop::is_for_all() const {
+  const Roster& roster = gossip_.roster();
+  return roster.has_majority() && roster.live().is_subset_of(progress_.signalled);
+}
+
+void Stop::decide() {
+  if (has_folder_ && job_.has_savers && is_for_all()) order(StopCause::kAllHosts);
+}
+
 void Stop::tick(bool has_folder, Time now) {
   has_folder_ = has_folder;
   if (!is_astir()) return;
   grow();
-  const Roster& roster = gossip_.roster();
-  const bool is_for_all = roster.has_majority() && roster.live().is_subset_of(progress_.signalled);
-  if (is_for_all && has_folder && job_.has_savers) order(StopCause::kAllHosts);
-  is_alone_ = signalled_at_ && !is_for_all && now - *signalled_at_ >= kAwaitOtherHosts;
+  decide();
+  is_alone_ = signalled_at_ && !is_for_all() && now - *signalled_at_ >= kAwaitOtherHosts;
   if (progress_ == told_ && now < tell_again_at_) return;
   told_ = progress_;
   tell_again_at_ = now + kTellAgainAfter;

@@ -31,6 +31,8 @@ class Stop {
  private:
   bool is_everywhere(const MachineSet& done) const;
   void grow();
+  bool is_for_all() const;
+  void decide();
 
   const MachineId self_;
   Gossip& gossip_;
