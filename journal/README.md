@@ -851,6 +851,12 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [silence_ends_job](bugs/silence_ends_job.md) | One short silence, or a cut between two hosts, ended a whole job with teams |
 | [state_calls_excuse_a_crash](bugs/state_calls_excuse_a_crash.md) | A crashed rank gave status 0 in any program that used State |
 | [team_never_ran](bugs/team_never_ran.md) | A team that never reached `MPI_Init` counted as done |
+| [restart_after_sigterm](bugs/restart_after_sigterm.md) | A stop started a finished team again, and cut its background step short |
+| [step_beside_waiting_team](bugs/step_beside_waiting_team.md) | A team that waited for slots had another team's background step killed |
+| [suspension_excuses_abort](bugs/suspension_excuses_abort.md) | After Ctrl-Z, an abort started the team again |
+| [finished_model_skipped](bugs/finished_model_skipped.md) | A script that skipped its finished model failed the job |
+| [name_waits_for_step](bugs/name_waits_for_step.md) | A name did not pass on while its team had a background step |
+| [forerunner_on_added_host](bugs/forerunner_on_added_host.md) | A host that was added after an expulsion did not excuse a failure beside the forerunner |
 | [abort_log](bugs/abort_log.md) | A model's log was empty after its `MPI_Abort` |
 | [aborts_behind_a_cut](bugs/aborts_behind_a_cut.md) | Aborts behind a cut ended too much or too little |
 | [after_finalize](bugs/after_finalize.md) | A crash after `MPI_Finalize` gave status 0 |

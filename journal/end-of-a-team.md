@@ -18,7 +18,7 @@ Teams shared the members' scheduler, but had a verdict of their own, and left ou
 | No limit | No clock | A forgotten monitor hangs the job |
 | **`--linger` from when no team has a rank** | It is what the manual says of any job | A monitor holds its team's slots until then |
 
-We took the last. A team that waits for slots has no ranks, so a monitor cannot keep it waiting for ever. "Has a rank" is not "has not finalized", since results are often written after `MPI_Finalize`. A machine that waits for steps therefore says so, in the set of leftovers that reports already had.
+We took the last. A team that waits for slots has no ranks, so a monitor cannot keep it waiting for ever. The step is then [left to the job](bugs/step_beside_waiting_team.md), and not killed. "Has a rank" is not "has not finalized", since results are often written after `MPI_Finalize`. A machine that waits for steps therefore says so, in the set of leftovers that reports already had.
 The agent tells the engine for how long a slow reader has held output up, and that time is given back, as at the end of a job.
 
 ## What a failed step does

@@ -52,8 +52,18 @@ void Machine::attempt_ended(WorldId world, const AttemptResult& result) {
   });
 }
 
+// To other ranks, a team is done once its own have ended well. Its background steps use none of its
+// names, and may last as long as the job.
 void Machine::attempt_changed(WorldId world) {
-  post([=, this] { attempts_due_.insert(world); });
+  post([=, this] {
+    attempts_due_.insert(world);
+    if (!has_teams()) return;
+    const auto state =
+        ask_membership([&](const Membership& all) { return all.attempt_state(world); });
+    if (!state || !state->progress.has(AttemptProgress::kPassed)) return;
+    const auto [team, number] = AttemptId::of(directory_.world(world));
+    host_.write_team(team, {number, wire::TeamState::Stage::kDone});
+  });
 }
 
 void Machine::announce_member_order(std::uint32_t member, std::uint32_t order) {
@@ -248,10 +258,14 @@ bool Machine::advance_attempt(LocalWorld& world, const AttemptState& state) {
   return true;
 }
 
+// A host that joins hears of old attempts first, so only the membership knows their machines'
+// fates.
 void Machine::note_expelled_ranks(WorldId world) {
   const WorldEntry& entry = directory_.world(world);
   for (Rank rank = entry.first; rank < entry.end; ++rank) {
-    if (state(directory_.machine_of(rank)) == MachineState::kExpelled)
+    const MachineId machine = directory_.machine_of(rank);
+    if (ask_membership([&](const Membership& all) { return all.state(machine); }) ==
+        MachineState::kExpelled)
       expelled_at_[AttemptId::of(entry).member] = running();
   }
 }

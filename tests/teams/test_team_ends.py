@@ -68,7 +68,23 @@ def test_a_monitor_gives_its_slot_to_a_team_that_waits(teams):
     teams.await_event("team_waiting", team=1)
     teams.cue("finish")
     result = teams.end(1)
-    assert "team 1 attempt 2 rank 0 finished" in result.stdout and "left sleep" in result.stderr
+    assert "team 1 attempt 2 rank 0 finished" in result.stdout
+    assert "left running had to be killed" in result.stderr
+    assert [event["cause"] for event in teams.events("leftovers_killed")] == ["sleep"]
+
+
+def test_the_job_answers_for_a_step_whose_team_gave_way(teams):
+    script = '"$0"; (until [ -e go ]; do sleep .02; done; exit 3) &'
+    options = "-n 1 --team-size 1 --machines 2 --linger 1"
+    teams.start(options, "bash", "-c", script, teams.program, ":", "-n", "1", teams.program)
+    teams.places(0)
+    teams.crash(teams.places(1)[0])
+    teams.await_event("team_waiting", team=1)
+    teams.cue("finish", 0)
+    teams.places(1, 2)
+    (teams.home / "go").touch()
+    teams.cue("finish")
+    assert "exited with status 3" in teams.end(1).stderr
 
 
 @pytest.fixture

@@ -97,7 +97,8 @@ bool TeamAttempts::child_ended(const EndedChild& child) {
     constexpr std::array kJudgedHere{0, SIGKILL, SIGTERM, SIGPIPE};
     return std::ranges::count(kJudgedHere, signal_behind(child.wait_status)) > 0;
   }
-  return child.mark && child.mark != mark_of(getpid());  // of an attempt that was ended
+  // Any other mark is that of an attempt that was ended.
+  return child.mark && child.mark != mark_of(getpid()) && !left_to_job_.contains(*child.mark);
 }
 
 void TeamAttempts::output_is_safe(WorldId world) {
@@ -140,8 +141,7 @@ bool TeamAttempts::awaits_remains(WorldId world, Attempt& attempt) {
   if (attempt.is_killed) return false;
   const bool may_pass = engine_->may_pass(world);
   const TeamRemains::Outlook outlook =
-      may_pass ? (do_ranks_run_ ? kRanksRun : kLast)
-               : (attempt.dismiss_at && !is_stopped_ ? kWarned : kFailed);
+      may_pass ? job_outlook_ : (attempt.dismiss_at && !is_stopped_ ? kWarned : kFailed);
   const Time elapsed = clock_.running() - std::exchange(attempt.looked_at, clock_.running());
   const Directory& directory = engine_->directory();
   if (attempt.remains.awaits_steps(outlook, elapsed)) {
@@ -150,9 +150,17 @@ bool TeamAttempts::awaits_remains(WorldId world, Attempt& attempt) {
     return true;
   }
   if (!may_pass) return false;
-  if (!std::exchange(attempt.secures_output, true))
+  if (!std::exchange(attempt.secures_output, true)) {
+    if (attempt.remains.gives_way()) leave_steps_to_job(world);
     handlers_.secure_output(world, directory.world(world).first, directory.world(world).end);
+  }
   return !attempt.is_output_safe;
+}
+
+void TeamAttempts::leave_steps_to_job(WorldId world) {
+  for (const Rank rank : engine_->directory().ranks_of(world, self_))
+    left_to_job_.insert(mark_of_rank(rank));
+  engine_->doubt_attempt(world, {});
 }
 
 // The SIGTERM that another host has had may be on its way here too.
@@ -216,14 +224,19 @@ void TeamAttempts::close(bool signalled) {
 }
 
 bool TeamAttempts::is_to_stop(WorldId world) const {
-  if (is_stopped_ || are_ranks_signalled_) return true;
+  if (are_ranks_signalled_) return true;
+  // As in any job, a stop signals no background step. So one that is all that is left may finish.
+  const Attempt& attempt = attempts_.at(world);
+  if (is_stopped_) return !attempt.awaits_judgement && !attempt.secures_output;
   return is_closed_ && clock_.running() >= *drain_at_ + kTimeToAsk && !engine_->is_moving(world);
 }
 
 void TeamAttempts::stop() {
   is_stopped_ = true;
   engine_->stop_teams();
-  for (const auto& [world, attempt] : attempts_) note_signal(world);
+  for (const auto& [world, attempt] : attempts_) {
+    if (is_to_stop(world)) note_signal(world);
+  }
 }
 
 void TeamAttempts::note_signal(WorldId world) {
@@ -255,7 +268,11 @@ void TeamAttempts::tick() {
   next_watch_ = now + kWatchEvery;
   watch_pauses();
   const auto is_waiting = [](const auto& each) { return each.second.awaits_judgement; };
-  do_ranks_run_ = std::ranges::none_of(attempts_, is_waiting) || engine_->any_attempt_has_ranks();
+  using enum TeamRemains::Outlook;
+  const bool do_ranks_run =
+      std::ranges::none_of(attempts_, is_waiting) || engine_->any_attempt_has_ranks();
+  const bool are_slots_wanted = scheduler_.tally().waiting > 0 && !is_stopped_;
+  job_outlook_ = do_ranks_run ? kRanksRun : are_slots_wanted ? kInTheWay : kLast;
 }
 
 // The time for which the whole job was suspended is no part of a rank's pause.

@@ -74,6 +74,7 @@ class TeamAttempts final : public protocol::AttemptHost, protocol::ensemble::Sch
   ProcessMark mark_of_rank(Rank rank) const;
   void judge(WorldId world);
   bool awaits_remains(WorldId world, Attempt& attempt);
+  void leave_steps_to_job(WorldId world);
   bool is_to_stop(WorldId world) const;
   void note_signal(WorldId world);
   void watch_pauses();
@@ -92,10 +93,11 @@ class TeamAttempts final : public protocol::AttemptHost, protocol::ensemble::Sch
   std::optional<Signals> signals_;
   std::map<Rank, RankSpec> first_;  // until they start
   std::map<WorldId, Attempt> attempts_;
-  ProcessMarks strays_;  // of killed attempts, whose other processes are yet to be killed
+  ProcessMarks strays_;       // of killed attempts, whose other processes are yet to be killed
+  ProcessMarks left_to_job_;  // of done teams, whose steps the agent judges
   std::optional<Time> drain_at_;
   Time next_watch_{};
-  bool do_ranks_run_ = true;  // on any machine
+  TeamRemains::Outlook job_outlook_ = TeamRemains::Outlook::kRanksRun;  // for those that may pass
   bool had_sigterm_ = false;  // this process itself, and so perhaps all of the host's
   bool is_closed_ = false;
   bool are_ranks_signalled_ = false;

@@ -7,12 +7,12 @@ namespace tidelock::launch {
 // As in any job, --linger begins when all ranks have ended.
 bool TeamRemains::awaits_steps(Outlook outlook, Time elapsed) {
   const std::optional<pid_t> left = strays.any_left();
-  if (linger_ == 0s || overdue_ || outlook == Outlook::kFailed) return false;
+  if (linger_ == 0s || overdue_ || gives_way_ || outlook == Outlook::kFailed) return false;
   if (!left && strays.unseen().empty()) return false;
-  if (outlook == Outlook::kRanksRun) return true;
-  lingered_ += elapsed;
-  if (lingered_ < (outlook == Outlook::kLast ? linger_ : kTimeForFilters)) return true;
-  overdue_ = left ? program_name_of(*left) : "a process";
+  lingered_ = outlook == Outlook::kRanksRun ? 0s : lingered_ + elapsed;
+  if (lingered_ < (outlook == Outlook::kWarned ? kTimeForFilters : linger_)) return true;
+  gives_way_ = outlook == Outlook::kInTheWay;
+  if (!gives_way_) overdue_ = left ? program_name_of(*left) : "a process";
   return false;
 }
 

@@ -6,6 +6,16 @@ namespace tidelock::protocol::cluster {
 
 constexpr int kTicksForFirstMachine = 2s / timing::kTick;
 
+static bool has_ranks(const ExitJudge& judge, const MachineSet& final) {
+  MachineSet left_behind = judge.progress().leftovers;
+  left_behind.resize(judge.has_ranks().size());
+  return !judge.has_ranks().is_subset_of(judge.progress().ended | left_behind | final);
+}
+
+static bool has_only_steps(const ExitJudge& judge, const MachineSet& final) {
+  return judge.progress().leftovers.any() && !has_ranks(judge, final);
+}
+
 // A machine is needed until it has written its ranks' output, whatever handlers they have.
 void LaterWorlds::follow_attempt(WorldId id, World& world, Time now) {
   const ExitJudge& judge = world.watch.judge;
@@ -22,8 +32,8 @@ void LaterWorlds::follow_attempt(WorldId id, World& world, Time now) {
     const auto silent =
         (judge.has_ranks() - roster_.reachable() - roster_.final() - judge.progress().finalized)
             .find_first();
-    if (silent != MachineSet::npos) note_silence(world, silent);
-    if (is_team && !roster_.has_majority()) note_silence(world, self_);
+    if (!world.abort && silent != MachineSet::npos) note_silence(world, silent);
+    if (!world.abort && is_team && !roster_.has_majority()) note_silence(world, self_);
   }
   if (world.is_here && !world.abort && world.attempt.has(AttemptProgress::kDoomed)) {
     const bool had_news = world.must_report;
@@ -32,7 +42,8 @@ void LaterWorlds::follow_attempt(WorldId id, World& world, Time now) {
   }
   const std::tuple state(world.attempt, world.abort.has_value(),
                          world.watch.missing(roster_).count());
-  if (world.is_here && std::exchange(world.told_of_attempt, state) != state)
+  if ((world.is_here && std::exchange(world.told_of_attempt, state) != state) ||
+      (is_team && has_only_steps(judge, roster_.final())))
     calls_.emplace_back([=, this] { host_.attempt_changed(id); });
 }
 
@@ -42,7 +53,7 @@ void LaterWorlds::note_silence(World& world, MachineId silent) {
   const bool is_team = directory_.start().has_teams();
   const bool fails_calls =
       is_team || (hold_limit != 0s && hold_limit < roster_.expel_after()) || has_window_handler();
-  if (world.abort || !fails_calls) return;
+  if (!fails_calls) return;
   const AttemptProgress before = world.attempt;
   world.attempt.merge(
       {{.cause = is_team ? AttemptCause::kStalled : AttemptCause::kMachine,
@@ -50,7 +61,8 @@ void LaterWorlds::note_silence(World& world, MachineId silent) {
   world.must_report |= world.attempt != before;
 }
 
-// The others have found this machine silent, which it never does itself.
+// The others have found this machine silent, which it never does itself. It learns that from their
+// clocks, so its ranks may have aborted just before.
 void LaterWorlds::note_own_silence() {
   if (!directory_.start().has_teams()) return;
   for (const auto& [id, world] : here_) note_silence(*change(id), self_);
@@ -65,10 +77,7 @@ bool LaterWorlds::has_failed(const World& world) const {
 
 bool LaterWorlds::any_attempt_has_ranks() const {
   return std::ranges::any_of(running_, [this](const auto& each) {
-    const ExitJudge& judge = each.second.watch.judge;
-    MachineSet left_behind = judge.progress().leftovers;
-    left_behind.resize(judge.has_ranks().size());
-    return !judge.has_ranks().is_subset_of(judge.progress().ended | left_behind | roster_.final());
+    return has_ranks(each.second.watch.judge, roster_.final());
   });
 }
 
@@ -79,6 +88,9 @@ std::optional<AttemptState> LaterWorlds::attempt_state(WorldId id) const {
   AttemptState state{world.attempt, world.abort.has_value(), has_failed(world),
                      may_be_cut_short(world)};
   if (world.watch.missing(roster_).reset(self_).none()) state.verdict = verdict_on(world);
+  if (directory_.start().has_teams() && has_only_steps(world.watch.judge, roster_.final()) &&
+      !state.has_failed && !state.may_be_cut_short)
+    state.progress.flags |= AttemptProgress::kPassed;  // its ranks have
   return state;
 }
 
@@ -139,12 +151,20 @@ AttemptResult LaterWorlds::result_of_team(const World& world) const {
 
 // Teams are one program. So if any has called MPI_Init, one that has not did none of its work, and
 // a pipe in its script has hidden that. It may well end before the others have come so far.
-void LaterWorlds::team_ended(const WorldEnd& end) {
+void LaterWorlds::team_ended(const WorldEnd& end, const World& world) {
+  const std::uint32_t team = AttemptId::of(directory_.world(end.world)).member;
+  const WorldProgress& progress = world.watch.judge.progress();
   any_team_used_mpi_ |= end.has_used_mpi;
+  if (progress.any_survivor) teams_that_finalized_.insert(team);
   const AttemptResult& result = end.attempt.value();
   if (result.cause != AttemptCause::kNone) return;
   --teams_left_;
-  const std::uint32_t team = AttemptId::of(directory_.world(end.world)).member;
+  // It has given its slots up before its steps had ended, so the job answers for those.
+  if (world.attempt.has(AttemptProgress::kInDoubt)) {
+    WorldProgress left;
+    left.leftovers = progress.leftovers;
+    first_.adopt(left);
+  }
   if (!end.has_used_mpi && !team_without_mpi_) team_without_mpi_ = team;
   if (result.status != 0 && first_flaw_.status == 0)
     first_flaw_ = {result.status, formatted("team {} failed: {}", team, result.reason)};
@@ -212,7 +232,8 @@ void LaterWorlds::close_slots(MachineId machine) {
 }
 
 bool LaterWorlds::takes_no_attempts(MachineId id) const {
-  return is_parted(roster_.state(id)) || closed_.contains(id) || gossip_.health().of(id).draining;
+  return are_teams_stopped_ || is_parted(roster_.state(id)) || closed_.contains(id) ||
+         gossip_.health().of(id).draining;
 }
 
 bool LaterWorlds::leads() const {

@@ -146,12 +146,15 @@ void Detector::catch_up(Time clock, Time now) {
   if (jump <= 0s) return;
   const Time missed = std::min(jump, just_slept(now));
   slept_ -= missed;
+  if (missed_ < timing::kPauseLimit && missed_ + missed >= timing::kPauseLimit) ++absences_;
+  missed_ += missed;
   offset_ += jump;
   lead_ += jump - missed;
   hold_until_ = std::min(std::max(hold_until_, now) + missed / 3, now + timing::kLongestHold);
 }
 
 void Detector::woke(Time slept, Time now) {
+  if (now - woke_at_ >= timing::kJustWoken || missed_ >= timing::kPauseLimit) missed_ = 0s;
   slept_ = just_slept(now) + slept;
   woke_at_ = now;
 }

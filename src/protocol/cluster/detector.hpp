@@ -26,6 +26,8 @@ class Detector {
   void receive(MachineId from, const Heartbeat& heartbeat, Time now);
   // This machine was stopped, and `now` leaves out `slept`.
   void woke(Time slept, Time now);
+  // How often it was stopped for kPauseLimit while others ran, unlike in a suspension of the job.
+  std::uint32_t absences() const { return absences_; }
   void set_path_full(bool is_full) { full_[self_] = is_full; }
 
   // These return whether silent() changed.
@@ -84,7 +86,9 @@ class Detector {
   Beat excused_until_;  // for a machine that nobody has heard from yet
   Time hold_until_;     // no new suspicion before this
   Time woke_at_;
-  Time slept_{};  // before woke_at_, and not yet made up by a jump
+  Time slept_{};   // before woke_at_, and not yet made up by a jump
+  Time missed_{};  // the part that is made up
+  std::uint32_t absences_ = 0;
   Beat next_scan_ = 0;
   Beat joined_at_ = 0;
 

@@ -274,7 +274,7 @@ void LaterWorlds::end(const WorldEnd& end) {
   }
   Verdict& kept = end.is_loss ? first_loss_ : first_flaw_;
   if (entry.order != nullptr && kept.status == 0) kept = {end.status, end.reason};
-  if (teams_left_ > 0 && end.attempt) team_ended(end);
+  if (teams_left_ > 0 && end.attempt) team_ended(end, ended.mapped());
   if (end.attempt)
     calls_.emplace_back([this, end] { host_.attempt_ended(end.world, *end.attempt); });
   calls_.emplace_back([this, end] { host_.world_ended(end.world, {end.status, end.reason}); });
@@ -397,7 +397,8 @@ void LaterWorlds::follow(WorldId id, World& world, Time now) {
       world.abort || !is_ordered || judge.progress().initialized ? verdict_on(world) : Verdict{};
   WorldEnd end{.world = id, .status = verdict.status, .is_loss = judge.progress().exit_code == 0};
   if (host_.is_ensemble()) {
-    end.has_used_mpi = judge.progress().initialized;
+    end.has_used_mpi = judge.progress().initialized ||
+                       teams_that_finalized_.contains(AttemptId::of(directory_.world(id)).member);
     end.attempt = directory_.start().has_teams() ? result_of_team(world) : result_of(id, world);
   } else {
     end.reason = verdict.reason.substr(0, VerdictNotice::kLongestReason);

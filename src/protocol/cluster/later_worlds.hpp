@@ -116,7 +116,7 @@ class LaterWorlds {
   void note_silence(World& world, MachineId silent);
   bool is_at_work(const World& world) const;
   bool has_failed(const World& world) const;
-  void team_ended(const WorldEnd& end);
+  void team_ended(const WorldEnd& end, const World& world);
   std::optional<MachineId> place_of_loss(const World& world) const;
   MachineId place_of_failure(WorldId id, const World& world) const;
   AttemptResult result_of(WorldId id, const World& world) const;
@@ -150,6 +150,7 @@ class LaterWorlds {
   bool are_abandoned_ = false;
   std::uint32_t teams_left_ = directory_.start().teams.count;
   std::optional<std::uint32_t> team_without_mpi_;  // the first that was done without MPI_Init
+  std::set<std::uint32_t> teams_that_finalized_;   // whose scripts may skip the model from then on
   bool any_team_used_mpi_ = false;
   bool are_teams_stopped_ = false;
 };

@@ -158,6 +158,8 @@ struct Membership::Parts {
   void settle(Time now) {
     review_admissions();
     const bool is_ending = !termination.is_running() && !gossip.is_expelled();
+    if (std::exchange(absences, gossip.detector().absences()) != gossip.detector().absences())
+      later.note_own_silence();
     if (!is_ending && later.advance(now)) termination.later_worlds_changed();
     if (const auto abort = later.take_job_abort()) termination.abort(*abort, now);
     termination.advance(now);
@@ -193,6 +195,7 @@ struct Membership::Parts {
   Stop stop{self, gossip, first.judge.progress()};
 
   std::uint32_t seat_changes = 0;  // that the host has been told of
+  std::uint32_t absences = 0;      // that the attempts have been told of
   bool is_retiring = false;
   bool is_calling = false;
   bool told_finalized = false;
@@ -269,10 +272,7 @@ void Membership::tick(Time now) {
   parts_->settle(now);
 }
 
-void Membership::woke(Time slept, Time now) {
-  parts_->gossip.woke(slept, now);
-  if (slept >= timing::kPauseLimit) parts_->later.note_own_silence();
-}
+void Membership::woke(Time slept, Time now) { parts_->gossip.woke(slept, now); }
 
 void Membership::excused(MachineId machine, Time now) { parts_->gossip.excuse(machine, now); }
 
