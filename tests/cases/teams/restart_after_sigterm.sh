@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Both teams' ranks have ended with 0, and a background step is packing their results. Then mpiexec gets SIGTERM. No team may start
-# again (TM26): it would overwrite its finished result, and be killed half way. The control packs in the foreground. It is a race, so 8 jobs run.
+# again: it would overwrite its finished result, and be killed half way. The control packs in the foreground. It is a race, so 8 jobs run.
 . "$(dirname "$0")/../lib/common.sh"
 "$BIN/mpicc" -O1 "$HERE/nap.c" -o nap || exit 2
 printf '#!/bin/sh\necho begun > result.$1\n../nap || exit\nsleep 1.5; echo finished >> result.$1\nsleep 5 %s\n' "$([[ $control ]] || echo '&')" > wrap; chmod +x wrap

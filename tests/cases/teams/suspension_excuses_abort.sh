@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The job is suspended for 5 s, as by Ctrl-Z, and resumed. Later the program aborts with 7. No machine was silent to another, so that
-# must end the job with 7 (TM13). The control does not suspend it.
+# must end the job with 7. The control does not suspend it.
 . "$(dirname "$0")/../lib/common.sh"
 "$BIN/mpicc" -O1 "$HERE/aborter.c" -o aborter || exit 2
 set -m; "$BIN/mpiexec" --timeout 40 -n 1 --team-size 1 ./aborter > out 2> err & job=$!; set +m
