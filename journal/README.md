@@ -308,6 +308,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [changes-before-0.6.0](checks/changes-before-0.6.0.md) | A second reader on the code, tests, CI and manual that changed after `02f6aa48`: three faults, and one shortened test |
 | [newcomer-0.6.0](checks/newcomer-0.6.0.md) | The shortened manual, the package, and the programs and folders of 0.5.0, as a new user tries them |
 | [release-0.6.0](checks/release-0.6.0.md) | The last recorded check of the promises: two faults in the proof of crashes, and silences in turns |
+| [testers-after-0.6.0](checks/testers-after-0.6.0.md) | What testers found in 0.6.0 and in its first fixes, the tests that changed, and what the fixes cost |
 
 ## Bugs
 
