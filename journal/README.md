@@ -501,6 +501,9 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [term_loses_write](bugs/term_loses_write.md) | Writes and saves that were confirmed during a stop were lost |
 | [term_under_filter](bugs/term_under_filter.md) | `./model | tee log` was not saved, and nothing said so |
 | [term_with_tee](bugs/term_with_tee.md) | `mpiexec | tee log` lost the last saves and the queue |
+| [posted_servers](bugs/posted_servers.md) | Output servers with receives posted ahead lost saved steps |
+| [member_child](bugs/member_child.md) | A member was done although `SIGTERM` had killed its child |
+| [given_way_stop](bugs/given_way_stop.md) | A stop kills the step of a team that gave way (open) |
 | [server_move](bugs/server_move.md) | A move lost all that an output server had buffered |
 | [bypass_file_open_to_all](bugs/bypass_file_open_to_all.md) | Other users could read a rank's output after its filter had died |
 | [hosts_in_turn](bugs/hosts_in_turn.md) | Hosts that got SIGTERM in turn disagreed on the status |

@@ -263,7 +263,7 @@ void Attempts::conclude_step(WorldId world, const Verdict& verdict) {
   const bool is_in_doubt =
       had_sigterm_ && (attempt.step == AttemptStep::kCheck || attempt.strays.any_has_ended());
   if (is_in_doubt) return end_step(world, {.status = 1});
-  if (attempt.step == AttemptStep::kCollect && may_have_had_signal(world, attempt))
+  if (attempt.step == AttemptStep::kCollect && may_have_had_signal(attempt))
     engine_->doubt_attempt(world, "SIGTERM may have cut it short");
   const bool has_collected = attempt.step == AttemptStep::kCollect && verdict.status == 0;
   end_step(world,
@@ -372,17 +372,13 @@ void Attempts::warn_attempt(WorldId world, AttemptCause cause) {
   for (const RankProcesses::View& view : ranks_.views()) {
     if (!attempt.is_spared || engine_->directory().world_of(view.rank) != world) continue;
     ranks_.spare(view.rank);
-    attempt.has_script |= view.has_script;
   }
 }
 
-// A scheduler signals every process. A script, or a program's own handler, may then stop short and
-// exit with 0.
-bool Attempts::may_have_had_signal(WorldId world, const Attempt& attempt) const {
-  if (!had_sigterm_) return attempt.dismiss_at && !attempt.is_spared;
-  const auto has_ignored = [this](Rank rank) { return engine_->has_ignored_sigterm(rank); };
-  return !attempt.is_spared || attempt.has_script ||
-         !std::ranges::all_of(engine_->directory().ranks_of(world, self_), has_ignored);
+// A scheduler signals every process. A script, a child or a program's own handler may then stop
+// short, and the rank still exit with 0.
+bool Attempts::may_have_had_signal(const Attempt& attempt) const {
+  return had_sigterm_ || (attempt.dismiss_at && !attempt.is_spared);
 }
 
 // Ranks that have finalized may yet finish the member.

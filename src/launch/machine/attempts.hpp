@@ -46,7 +46,6 @@ class Attempts final : public protocol::AttemptHost {
     std::optional<Time> dismiss_at;
     std::optional<Time> doom_at;
     bool is_spared = false;               // it gets no SIGTERM, since it makes State or Queue calls
-    bool has_script = false;              // around a rank, which is known only once it is warned
     std::optional<Time> give_up_step_at;  // once it is killed, in case the file system hangs
     Time judge_at{};                      // a SIGTERM until then may explain its last end
     std::optional<protocol::Verdict> verdict;  // of its step, which waits for that
@@ -75,7 +74,7 @@ class Attempts final : public protocol::AttemptHost {
   void start_command(WorldId world);
   void read_reports();
   void command_ended(WorldId world, int wait_status);
-  bool may_have_had_signal(WorldId world, const Attempt& attempt) const;
+  bool may_have_had_signal(const Attempt& attempt) const;
   bool has_saved(WorldId world, const Attempt& attempt) const;
   void advance_clock();
   void watch(WorldId world, const Attempt& attempt);

@@ -291,7 +291,7 @@ std::vector<RankProcesses::View> RankProcesses::views() const {
     if (process.ended || (process.child == 0 && !process.inner_running)) continue;
     const pid_t pid = process.probe ? process.probe->pid() : process.child;
     all.push_back({rank, pid, process.halt, now - process.halted_at,
-                   now - process.finalized_at.value_or(now), pid != process.child});
+                   now - process.finalized_at.value_or(now)});
   }
   return all;
 }

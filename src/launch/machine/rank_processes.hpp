@@ -33,7 +33,6 @@ class RankProcesses {
     Halt halt;
     Time halted_for;
     Time finalized_for;
-    bool has_script;
   };
 
   RankProcesses(std::vector<RankSpec> specs, Handlers handlers);

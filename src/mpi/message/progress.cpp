@@ -55,6 +55,15 @@ void forget_failed_ranks() {
   }
 }
 
+// A receive that was posted ahead has its message long before the program does.
+bool has_unreceived() {
+  bool found = receiver.matcher().any_kept();
+  mpi::detail::requests.for_each([&](MPI_Request /*handle*/, const Request& request) {
+    found |= request.active && request.done() && dynamic_cast<const Receive*>(&request) != nullptr;
+  });
+  return found;
+}
+
 class Dispatcher final : public port::Listener {
  public:
   void on_message(Rank source, Bytes payload) override {
@@ -191,7 +200,7 @@ void start() {
   };
   create_predefined_comms();
   port::set_listener(dispatcher);
-  port::listeners.has_unreceived = [] { return receiver.matcher().any_kept(); };
+  port::listeners.has_unreceived = has_unreceived;
 }
 
 void finish() {

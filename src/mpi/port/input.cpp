@@ -56,6 +56,10 @@ void note_idle() {
   if (!listeners.has_unreceived()) channel.mailbox->is_idle = is_idle_until_input = true;
 }
 
+void end_idleness() {
+  if (is_idle_until_input) channel.mailbox->is_idle = is_idle_until_input = false;
+}
+
 // Before an answer that confirms something, which the job's last images might lack.
 void stand_still_if_sealed() {
   if (!channel.page->is_sealed || is_finalizing) return;
@@ -224,7 +228,7 @@ bool handle_input() try {
   const bool has_copy = early_copies::are_possible() && early_copies::any_unread();
   const bool from_engine = channel.inbox.refresh();
   if (!local_rings::any_unread() && !from_engine && !has_copy && !is_batch_end_owed) return false;
-  if (is_idle_until_input) channel.mailbox->is_idle = is_idle_until_input = false;
+  end_idleness();
   handling = true;
   if (Entry::threaded) events.fetch_add(1);
   deliver_all();
@@ -340,6 +344,7 @@ void wait(Condition* condition) {
   if (!demand_input() && !awaits_safe_point) {
     note_idle();
     rest(condition);
+    if (is_idle_until_input && condition != nullptr && condition->holds()) end_idleness();
     in_vain = !handle_input();
   }
   // Time alone can end a nonblocking collective, whichever request the caller is looking at.
