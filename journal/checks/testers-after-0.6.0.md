@@ -21,9 +21,15 @@ Nobody tried a real control group, since the host's belonged to something else.
 | Expulsions and teams' ends | 8 | 7 |
 | Images, queues and locks | 4 | 3 |
 | State's arrays and memory | 3 | 3 |
+| The fixes for the first two rows, for about five minutes | 3 | 2 |
+| The fixes for the other two, for ten | 0 | 0 |
 
-So the fixes had made 20 new bugs, and the suite had shown none of them. All are fixed but [the drop on a full disk](../bugs/drop_on_full_disk.md).
+So the fixes had made 22 new bugs, and the suite had shown none of them. All are fixed but [the drop on a full disk](../bugs/drop_on_full_disk.md). Nobody has tried to break the last two fixes, [for members](../bugs/member_child.md) and [for posted receives](../bugs/posted_servers.md).
 Most came from three additions that went beyond the bug at hand: a status of 0 for a job that finishes during its stop, flushing buffers that the program owns, and waiting for a team's background steps. Comparing each run with 0.6.0 is what found them.
+
+The recorded load ran again at `ccfbe1c4`, two fixes before the last: 17 runs, 271 faults and 209,162 calls, with no broken promise and no loss. Its scripts are not in the repository.
+
+Two leads are open. A stop twice called a task's checkpoint "not written to disk", although the next job restored its last completed save. And a program that had offered and finalized was told the same at `SIGTERM` to every process.
 
 ## Tests that were changed
 
