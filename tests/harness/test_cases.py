@@ -8,7 +8,7 @@ from harness.cases import TESTS, cases_of
 RUN_WHOLE = (
     r"create/\w+|messaging/(messages|communicators|threads|callbacks|cancellations)"
     r"|messaging/deputy"
-    r"|files/(semantics|overwrites|locks)|collectives/(growth|large_models)|state/calls"
+    r"|files/(semantics|overwrites|locks)|collectives/(growth|large_models)|state/(calls|shapes)"
 )
 
 
