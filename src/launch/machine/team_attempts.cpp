@@ -132,6 +132,8 @@ void TeamAttempts::judge(WorldId world) {
   // A team that is spared SIGTERM may still be done, but not if the host's processes have had it.
   const bool lacks_proof =
       !attempt.is_killed && (had_sigterm_ || (attempt.dismiss_at && !attempt.is_output_safe));
+  // A machine that drains may leave before it hears of the team's end.
+  if (lacks_proof && attempt.dismiss_at && is_closed_ && !is_stopped_) doom_strays(world);
   engine_->step_ended(world, lacks_proof ? protocol::Verdict{.status = 1}
                                          : attempt.remains.verdict(machine_name(self_)));
 }
